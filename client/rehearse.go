@@ -44,7 +44,7 @@ type Plan = plan.Plan
 // that an activation would have met has the same code.
 func (c *Client) Rehearse(ctx context.Context, module []byte, options UpgradeOptions, report func(Progress)) (*Plan, error) {
 	u := c.newUpgrade(module, options, report)
-	if err := u.begin(); err != nil {
+	if err := u.begin(ctx); err != nil {
 		return nil, err
 	}
 	for tries := 1; ; tries++ {
@@ -93,7 +93,7 @@ type rehearser struct {
 
 func (u *upgrade) rehearse(ctx context.Context) (*Plan, error) {
 	began, o := time.Now(), &u.options
-	g := &rehearsalGroup{upgrade: u, direction: &api.Direction{Module: u.Module, Replaces: o.Replaces, Repair: o.Repair, Scheduled: !o.At.IsZero()}}
+	g := &rehearsalGroup{upgrade: u, direction: &api.Direction{Module: u.Module, Replaces: o.Replaces, Repair: o.Repair, KeepOld: o.KeepOld, Scheduled: !o.At.IsZero()}}
 	accounts, err := gather[Plan](ctx, g)
 	if err != nil {
 		return nil, err

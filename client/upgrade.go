@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/release"
 )
 
 const (
@@ -36,6 +37,9 @@ type UpgradeOptions struct {
 	// It is off because an upgrade should otherwise wait for the migration to end. Set it when records are stuck.
 	// Its gain was not measured. See journal/convert-on-touch.md.
 	Repair bool
+	// KeepOld keeps each row as it was before its conversion, so that a later one can mend a wrong rewrite. It is off because that about
+	// doubles the state, until the rows are dropped. Set it whenever there is room. See journal/steps-from-outside.md.
+	KeepOld bool
 	// Rehearsal is kept with the version, to say what came of rehearsing it.
 	Rehearsal string
 	// Probation replaces the usual terms, by which 100 of the first 10,000 calls may fail.
@@ -130,16 +134,34 @@ func (u *upgrade) enter(phase Phase) {
 	u.report(u.Progress)
 }
 
-func (u *upgrade) begin() error {
+func (u *upgrade) begin(ctx context.Context) error {
 	if u.Size == 0 {
 		return &Error{Code: api.CodeBadRequest, Message: "the module is empty"}
+	}
+	if u.options.KeepOld {
+		if err := u.checkKeeping(ctx); err != nil {
+			return err
+		}
 	}
 	u.enter(Staging)
 	return nil
 }
 
+// checkKeeping cannot leave this to the replica. One of release 1.2.0 would skip the field, and rewrite the records with nothing kept.
+func (u *upgrade) checkKeeping(ctx context.Context) error {
+	if _, err := u.client.LatestIndex(ctx); err != nil { // after which its status is not stale
+		return err
+	}
+	own, err := u.client.Status(ctx, u.client.Current())
+	if err != nil || release.Entries.At(own.Level) {
+		return err
+	}
+	message := fmt.Sprintf("keeping the old rows needs format level %d, and the cluster is at level %d; raise it first with `rulebook level --raise %[1]d`", release.Entries, own.Level)
+	return &Error{Code: protocol.WrongLevel, Message: message}
+}
+
 func (u *upgrade) run(ctx context.Context) error {
-	if err := u.begin(); err != nil {
+	if err := u.begin(ctx); err != nil {
 		return err
 	}
 	for u.Version == 0 {
@@ -218,7 +240,7 @@ func (u *upgrade) look(ctx context.Context) (state *api.ProgressReply, err error
 
 func (u *upgrade) activate(ctx context.Context) error {
 	activation := &api.Activation{
-		Module: u.Module, Replaces: u.options.Replaces, Repair: u.options.Repair, Rehearsal: u.options.Rehearsal,
+		Module: u.Module, Replaces: u.options.Replaces, Repair: u.options.Repair, KeepOld: u.options.KeepOld, Rehearsal: u.options.Rehearsal,
 		At: nanoseconds(u.options.At),
 	}
 	terms := cmp.Or(u.options.Probation, &protocol.UsualTerms)

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -60,6 +61,7 @@ func (p *Plan) judgeWrites() {
 	if w.Differ > 0 {
 		p.warn("%d of %d calls would leave other records than they did", w.Differ, w.Compared)
 	}
+	p.judgeEvents(w.Events, fmt.Sprintf("of %d calls", w.Compared))
 	for _, f := range p.Commands.Flows() {
 		if f.Old.Cmp(f.New) != 0 {
 			p.warn("the calls would move the total %q by %+d, where they moved it by %+d", f.Name, f.New, f.Old)

@@ -13,7 +13,7 @@ const (
 // It is empty if there is none. Such a caller would call the plan passed, so a replica must not give it the account.
 func Overlooked(account *Plan) string {
 	for _, b := range Judge([]*Plan{account}).Blocks {
-		if slices.Contains([]string{MethodBroken, ScheduleVoided, CallsForgotten}, b.Code) {
+		if slices.Contains([]string{MethodBroken, ScheduleVoided, CallsForgotten, TimerFails}, b.Code) {
 			return b.Message
 		}
 	}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -29,6 +30,7 @@ func Judge(accounts []*Plan) *Plan {
 		p.Commands.New.Microseconds = min(p.Commands.New.Microseconds, a.Commands.New.Microseconds)
 		p.Commands.Load = min(p.Commands.Load, a.Commands.Load)
 		p.Records.MigrationSeconds = min(p.Records.MigrationSeconds, a.Records.MigrationSeconds)
+		p.Records.Quota.Overfills = cmp.Or(p.Records.Quota.Overfills, a.Records.Quota.Overfills)
 		p.Commands.Forgotten = p.Commands.Forgotten || a.Commands.Forgotten
 		p.Commands.Swamped = p.Commands.Swamped || a.Commands.Swamped
 	}
@@ -39,6 +41,9 @@ func Judge(accounts []*Plan) *Plan {
 	p.judgeFields()
 	p.judgeSpeed()
 	p.judgeCalls()
+	p.judgeSheets(p.Sheets)
+	p.judgeTimers()
+	p.judgeLacks()
 	p.judgeVersions()
 	p.Outcome = p.outcome()
 	return &p
@@ -163,6 +168,10 @@ func (p *Plan) judgeGrowth() {
 	case q.After <= q.Before:
 	case after.Full():
 		p.block(OverQuota, grows, before.Percent(), after.Percent())
+	case q.Ceiling > 0 && q.After > q.Ceiling:
+		p.block(OverQuota, "the records would grow to %d bytes, and the voters' disks have room for %d. Give them more first", q.After, q.Ceiling)
+	case q.Overfills != "":
+		p.block(OverQuota, "the records would grow to %d bytes, which would fill the memory of %s. Give it more first", q.After, q.Overfills)
 	case after.Alarm() != "":
 		p.warn(grows, before.Percent(), after.Percent())
 	}

@@ -16,9 +16,10 @@ import (
 
 // Plan is what an upgrade would do.
 type Plan struct {
-	Active Rules `json:"active"`
-	Next   Rules `json:"next"`
-	Repair bool  `json:"repair"`
+	Active  Rules `json:"active"`
+	Next    Rules `json:"next"`
+	Repair  bool  `json:"repair"`
+	KeepOld bool  `json:"keep_old,omitempty"`
 	// Waits is set if the activation would have to wait for the running migration.
 	Waits bool `json:"waits"`
 	// NoWayBack says why the active rules could not return, although the layout stays.
@@ -32,6 +33,9 @@ type Plan struct {
 
 	Records  Records   `json:"records"`
 	Commands Commands  `json:"commands"`
+	Sheets   []Sheet   `json:"sheets,omitempty"`
+	Timers   *Timers   `json:"timers,omitempty"` // nil if no version has any
+	Lacks    []Lack    `json:"lacks,omitempty"`
 	Replicas []Replica `json:"replicas"`
 
 	Outcome Outcome `json:"outcome"`
@@ -95,6 +99,10 @@ type Records struct {
 	// MigrationSeconds is a rough estimate for all of them, beside the present traffic.
 	MigrationSeconds float64 `json:"migration_seconds"`
 	Quota            Quota   `json:"quota,omitzero"` // if they are converted
+	// KeptBytes is the part of Quota.After that the old rows take, if they are kept.
+	KeptBytes int64 `json:"kept_bytes,omitempty"`
+	// Events counts those that converting the sample emits, by name.
+	Events map[string]uint64 `json:"events,omitempty"`
 }
 
 // Quota is the quota of records, and the bytes of it that all of them take. After is scaled up from the sample.
@@ -102,6 +110,10 @@ type Quota struct {
 	Limit  int64 `json:"limit"`
 	Before int64 `json:"before"`
 	After  int64 `json:"after"`
+	// Ceiling, unless it is 0, is as much as the voters' disks have room for.
+	Ceiling int64 `json:"ceiling,omitempty"`
+	// Overfills names a replica that rehearsed, and whose memory After would fill before the quota did.
+	Overfills string `json:"overfills,omitempty"`
 }
 
 // Mishap is what went wrong with one record.
@@ -125,7 +137,7 @@ type Total struct {
 
 // Field is what a conversion does to one field of the sampled records.
 type Field struct {
-	Name string    `json:"name"` // such as balance, address.city, vouchers or vouchers[].worth
+	Name string    `json:"name"` // such as balance, address.city, vouchers[].worth, sim/account, table:sim or timer:renew
 	Kind FieldKind `json:"kind"`
 	// Changed counts the records in which it differs. A field that a layout lacks counts as empty there.
 	Changed uint64 `json:"changed"`
@@ -187,6 +199,8 @@ type Writes struct {
 	MoreFields int     `json:"more_fields,omitempty"`
 	// Examples are of records that only one version has, or can read.
 	Examples []Mishap `json:"examples"`
+	// Events are those that the calls emit themselves.
+	Events []Event `json:"events,omitempty"`
 	// Totals are all that both versions declare.
 	Totals []Effect `json:"totals"`
 	// Seconds is the logged time from the first call that was compared to the last.
@@ -302,6 +316,7 @@ type Block struct {
 const (
 	TotalChanged   = "total_changed"
 	RecordsStuck   = "records_stuck"
+	TimerFails     = "timer_fails"
 	Disagreement   = "disagreement"
 	TooSlow        = "too_slow"
 	OverQuota      = "over_quota"

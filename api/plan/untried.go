@@ -10,7 +10,7 @@ const Untried = "untried"
 //
 // With no records, or with the old ones kept, there is nothing to lose.
 func (p *Plan) Blind() bool {
-	final := p.Records.Converts && !p.Repair && p.Records.Total > 0
+	final := p.Records.Converts && !p.Repair && !p.KeepOld && p.Records.Total > 0
 	compared := slices.ContainsFunc(p.Records.Totals, func(t Total) bool { return t.Compared > 0 })
 	return final && p.Commands.Replayed == 0 && !compared
 }

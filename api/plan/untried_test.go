@@ -14,6 +14,7 @@ func TestOnlyAFinalRewriteThatNothingTestedIsBlind(t *testing.T) {
 		"a call":                  {func(p *Plan) { p.Commands.Replayed = 1 }, false},
 		"an empty cluster":        {func(p *Plan) { p.Records.Total, p.Records.Sampled = 0, 0 }, false},
 		"the same layout":         {func(p *Plan) { p.Next.Layout, p.Records.Converts = 1, false }, false},
+		"the old rows kept":       {func(p *Plan) { p.KeepOld = true }, false},
 		"a repair":                {func(p *Plan) { p.Active.Layout, p.Repair = 2, true }, false},
 	} {
 		p := blind

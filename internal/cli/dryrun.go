@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"math/big"
 	"slices"
 	"strings"
@@ -42,11 +41,7 @@ func (w planWriter) job(j *plan.Job) {
 		w.line(heading, "%s would move by %s, from %s to %s", t.Name, signed(new(big.Int).Sub(t.After, t.Before)), amount(t.Before), amount(t.After))
 		heading = ""
 	}
-	heading = "Events"
-	for _, name := range slices.Sorted(maps.Keys(j.Events)) {
-		w.line(heading, "%s: %s", name, count(j.Events[name]))
-		heading = ""
-	}
+	w.eventCounts(j.Events)
 	w.line("Tried", "at index %s by %s, in %.1f s", count(j.Index), strings.Join(slices.Sorted(slices.Values(j.Replicas)), ", "), j.Seconds)
 	fmt.Fprintln(w, "This was a dry run, so nothing was changed.")
 }

@@ -30,7 +30,7 @@ func (n *Node) Rehearse(ctx context.Context, cue machine.ID, attend func(*rehear
 	}
 	loader := rehearsalLoader{n.replica.Programs, n.programs}
 	defer loader.release()
-	host := rehearsal.Host{Name: n.name, Loader: loader, Cores: size.Cores(), Workers: workers(), Aside: yielding}
+	host := rehearsal.Host{Name: n.name, Loader: loader, Cores: size.Cores(), Memory: size.Memory(), Workers: workers(), Aside: yielding}
 	participant := rehearsal.NewParticipant(ctx, host, cue)
 	defer participant.Leave()
 	if closed := n.ask(func() { err = n.replica.Admit(participant) }); closed != nil || err != nil {

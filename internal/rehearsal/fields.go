@@ -33,7 +33,7 @@ type pair struct {
 	list      *list       // if it is a list in both
 }
 
-// A place is a field, or a column.
+// A place is a field, a column, a whole row or a due time.
 type place interface {
 	JSON() []byte
 	// filled counts its values that are not zero.
@@ -42,12 +42,7 @@ type place interface {
 
 type field struct{ *schema.Value }
 
-func (f field) filled() int {
-	if f.Empty() {
-		return 0
-	}
-	return 1
-}
+func (f field) filled() int { return oneIf(!f.Empty()) }
 
 type column struct{ *schema.Column }
 
@@ -128,6 +123,13 @@ type changes struct {
 
 func (c *changes) add(more *changes) {
 	c.records, c.examples = c.records+more.records, addExamples(c.examples, more.examples)
+}
+
+func addFields(sums, more []fieldTally) {
+	for i := range more {
+		sums[i].emptied.add(&more[i].emptied)
+		sums[i].altered.add(&more[i].altered)
+	}
 }
 
 func addExamples(list, more []plan.Change) []plan.Change {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -20,50 +19,81 @@ import (
 type job struct {
 	*Participant
 	request Request
+	command machine.Command // the activation, or the start of a job
 	catalog *machine.Catalog
+	// supposed is the catalog that would follow if the command were logged at the time activated.
+	supposed  *machine.Catalog
+	activated int64
 
 	active, next *sandbox.Program
-	running      *sandbox.Program // the running migration's conversion, or nil
 	before       *sandbox.Program // whose totals are the ones to keep
 	interpreted  *sandbox.Program // next in the other engine, or nil
 
-	fields  *comparer // nil unless the records are converted
-	plan    plan.Plan
-	digest  *xxh3.Hasher
-	checked plan.Interpreted
+	// These are nil unless the sample goes through a pass, and unless it is forecast.
+	fields, outcomes *entryComparer
+	plan             plan.Plan
+	digest           *xxh3.Hasher
+	checked          plan.Interpreted
 }
 
-func newJob(p *Participant, r Request) (*job, error) {
-	j := &job{Participant: p, request: r, catalog: p.scene.Catalog(), digest: xxh3.New()}
-	activate := machine.Command{Kind: machine.Activate, Module: r.Module, Replaces: r.Replaces, Repair: r.Repair}
-	if r.Scheduled {
-		activate.At = math.MaxInt64
+func newJob(p *Participant, r Request) (j *job, err error) {
+	j = &job{Participant: p, request: r, catalog: p.scene.Catalog().Unscheduled(), digest: xxh3.New()}
+	if j.command = (machine.Command{Kind: machine.Activate, Module: r.Module, Replaces: r.Replaces, Repair: r.Repair, KeepOld: r.KeepOld}); r.Job != "" {
+		j.request = Request{Module: j.catalog.Active().Module, Job: r.Job, JobArgs: r.JobArgs}
+		if j.command, err = j.jobCommand(); err != nil {
+			return nil, err
+		}
 	}
-	receipt, err := p.scene.Try(p.host.Loader, activate)
-	if err != nil {
+	if err := j.checkCommand(); err != nil {
 		return nil, err
 	}
-	if endsByItself := receipt.Reason == protocol.MigrationRunning && j.catalog.Sweeping(); receipt.Outcome != machine.OK && !endsByItself {
-		return nil, &Refused{receipt}
+	return j, j.loadPrograms()
+}
+
+// checkCommand fails if the cluster would refuse the command, for longer than the running pass takes.
+func (j *job) checkCommand() error {
+	command := j.command
+	if j.request.Scheduled {
+		command.At = math.MaxInt64
 	}
+	receipt, err := j.scene.Try(j.host.Loader, command)
+	if err != nil {
+		return err
+	}
+	if endsByItself := receipt.Reason == protocol.MigrationRunning && j.catalog.Sweeping(); receipt.Outcome != machine.OK && !endsByItself {
+		return &Refused{receipt}
+	}
+	return nil
+}
+
+func (j *job) loadPrograms() (err error) {
 	load := func(h protocol.Hash) *sandbox.Program {
-		program, failure := p.host.Loader.Load(h, p.scene.Module(h))
+		program, failure := j.host.Loader.Load(h, j.scene.Module(h))
 		err = errors.Join(err, failure)
 		return program
 	}
-	j.active, j.next = load(j.catalog.Active().Module), load(r.Module)
+	j.active, j.next = load(j.catalog.Active().Module), load(j.request.Module)
+	if j.before = j.active; j.repairsConversion() {
+		j.before = load(j.catalog.Versions[j.catalog.Converted-2].Module)
+	}
+	if j.request.Interpret && err == nil {
+		j.interpreted, err = sandbox.Load(j.scene.Module(j.request.Module), sandbox.Options{Interpreter: true, Screened: true, Workers: 1})
+	}
+	return err
+}
+
+// suppose has all that follows take the command to be logged at some time.
+func (j *job) suppose(time int64) (err error) {
+	j.activated = time
+	j.supposed, err = j.catalog.Suppose(j.command, j.scene.Module(j.request.Module), j.next.Description(), time)
+	return err
+}
+
+func (j *job) changesLayouts() bool { return len(j.catalog.Converts(j.next.Description())) > 0 }
+
+func (j *job) repairsConversion() bool {
 	g := j.catalog.Migration
-	if j.before = j.active; g != nil {
-		j.running = load(j.catalog.Versions[g.Version-1].Module)
-	}
-	if r.Repair {
-		starter := slices.IndexFunc(j.catalog.Versions, func(v machine.Version) bool { return v.Description.Layout == g.To })
-		j.before = load(j.catalog.Versions[starter-1].Module)
-	}
-	if r.Interpret && err == nil {
-		j.interpreted, err = sandbox.Load(p.scene.Module(r.Module), sandbox.Options{Interpreter: true, Screened: true, Workers: 1})
-	}
-	return j, err
+	return j.request.Repair && g != nil && g.Kind == machine.Converting
 }
 
 func (j *job) close() {
@@ -77,19 +107,21 @@ func (j *job) perform() (*plan.Plan, error) {
 	p, active := &j.plan, j.catalog.Active()
 	p.Active = rulesOf(active.Number, active.Module, active.Description)
 	p.Next = rulesOf(active.Number+1, j.request.Module, j.next.Description())
-	p.Waits = j.catalog.Migration != nil && p.Next.Layout != p.Active.Layout
-	if err := schema.KeepsArguments(j.next.Description(), active.Description); err != nil && p.Next.Layout == p.Active.Layout {
+	p.Waits = j.catalog.Migration != nil && j.changesLayouts()
+	if err := schema.KeepsArguments(j.next.Description(), active.Description); err != nil && !j.changesLayouts() {
 		p.NoWayBack = err.Error()
 	}
-	if s := j.catalog.Schedule; !j.request.Scheduled && s.Pending() && s.Replaces == active.Number && s.Module != j.request.Module {
+	if s := j.scene.Catalog().Schedule; !j.request.Scheduled && s.Pending() && s.Replaces == active.Number && s.Module != j.request.Module {
 		p.Voids = &plan.Schedule{Name: s.Name, Label: s.Label, At: time.Unix(0, s.At).UTC()}
 	}
-	p.Repair, p.Index, p.Time = j.request.Repair, j.scene.Index(), time.Unix(0, j.scene.Time()).UTC()
+	p.Sheets = compareSheets(j.active, j.next)
+	p.Repair, p.KeepOld = j.request.Repair, j.request.KeepOld
+	p.Index, p.Time = j.scene.Index(), time.Unix(0, j.scene.Time()).UTC()
 	fmt.Fprintln(j.digest, p.Index, j.request.Since)
 	if err := j.replay(); err != nil {
 		return nil, err
 	}
-	if err := j.scan(); err != nil {
+	if _, err := j.scan(); err != nil {
 		return nil, err
 	}
 	p.Replicas = []plan.Replica{{Name: j.host.Name, Digest: j.digest.Sum128().Bytes(), WritesDigest: j.writesDigest()}}
@@ -108,17 +140,4 @@ func (j *job) busyFor(seconds float64) float64 {
 
 func rulesOf(version uint32, module protocol.Hash, d *schema.Description) plan.Rules {
 	return plan.Rules{Version: version, Name: d.Name, Label: d.Label, Layout: d.Layout, Module: module}
-}
-
-// conversions returns those that rules would run, as if they were activated at the given time.
-func (j *job) conversions(rules *sandbox.Program, next bool, activated int64) (list []conversion) {
-	if g := j.catalog.Migration; g != nil && next && j.request.Repair {
-		list = append(list, conversion{program: rules, from: g.From, activated: g.StartedAt})
-	} else if g != nil {
-		list = append(list, conversion{program: j.running, from: g.From, activated: g.StartedAt})
-	}
-	if layout := j.active.Description().Layout; rules.Description().Layout > layout {
-		list = append(list, conversion{program: rules, from: layout, activated: activated})
-	}
-	return list
 }

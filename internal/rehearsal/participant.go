@@ -23,6 +23,7 @@ type Host struct {
 	Name   string
 	Loader machine.Loader // keeps its programs until the participant leaves
 	Cores  int            // in all
+	Memory int64          // of its machine, or 0 if that is unknown
 	// Workers is the number of them that execute commands.
 	Workers int
 	// Aside runs work that may take seconds, so that it does not hold up commands.
@@ -34,10 +35,13 @@ type Request struct {
 	Module    protocol.Hash
 	Replaces  uint32
 	Repair    bool
+	KeepOld   bool
 	Scheduled bool   // for some later time
 	Since     uint64 // the latest of the replicas' answers to Await
 	// Interpret has the replica also run a sample in the other engine.
 	Interpret bool
+	// Job, unless it is empty, is one of the active rules' to try in place of a module. JobArgs are in JSON.
+	Job, JobArgs string
 }
 
 // Refused says that the cluster would refuse the activation, so there is nothing to rehearse.
@@ -95,22 +99,23 @@ func (p *Participant) Progress() (tried, of uint64) { return p.tried.Load(), p.s
 
 // Run rehearses, once, and returns this replica's account for Judge. The error may be *Refused.
 func (p *Participant) Run(r Request) (account *plan.Plan, err error) {
-	p.host.Aside(func() { account, err = p.run(r) })
-	return account, err
+	return runJob(p, r, (*job).perform)
 }
 
-func (p *Participant) run(r Request) (*plan.Plan, error) {
+func runJob[Account any](p *Participant, r Request, perform func(*job) (*Account, error)) (account *Account, err error) {
 	defer p.scene.Close()
 	if r.Since < p.scene.Since {
 		return nil, errors.New("it does not remember the calls that far back")
 	}
 	p.expiry.Reset(endWithin)
-	j, err := newJob(p, r)
-	if err != nil {
-		return nil, err
-	}
-	defer j.close()
-	return j.perform()
+	p.host.Aside(func() {
+		var j *job
+		if j, err = newJob(p, r); err == nil {
+			defer j.close()
+			account, err = perform(j)
+		}
+	})
+	return account, err
 }
 
 // Leave lets go of everything. The replica must show no more scenes.

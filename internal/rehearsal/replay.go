@@ -51,6 +51,9 @@ func (j *job) replay() error {
 		found.Writes = &plan.Writes{Fields: []plan.Field{}, Examples: []plan.Mishap{}}
 		return nil
 	}
+	if err := j.suppose(calls[0].Time); err != nil {
+		return err
+	}
 	old, err := j.take(j.active, false, stretch, calls, replayFuel)
 	if err != nil {
 		return err
@@ -112,9 +115,9 @@ func presentRate(calls []past.Call, now int64) float64 {
 }
 
 func (j *job) take(rules *sandbox.Program, next bool, stretch *past.Stretch, calls []past.Call, fuel int64) (t take, err error) {
-	w := j.newWorld(rules, next, stretch, calls[0].Time)
+	w := j.newWorld(rules, next, stretch)
 	defer w.close()
-	if err := w.open(rules); err != nil {
+	if err := w.open(); err != nil {
 		return t, err
 	}
 	t.answers = make([]answer, 0, len(calls))

@@ -10,9 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -28,9 +26,9 @@ const (
 // A runner runs programs on one goroutine, at the rehearsal's pace.
 type runner struct {
 	ctx       context.Context
-	limits    *machine.Limits
 	level     int // the state's format level
 	instances []*sandbox.Instance
+	settlers  []*machine.Settler
 
 	fuel   int64   // burnt in all
 	rest   float64 // for each unit of time that it works
@@ -40,7 +38,7 @@ type runner struct {
 
 func (j *job) newRunner() *runner {
 	rest := max(1/(coreShare*float64(j.host.Cores))-1, 0)
-	return &runner{ctx: j.ctx, limits: &j.catalog.Limits, level: j.catalog.Level, rest: rest, wokeAt: time.Now()}
+	return &runner{ctx: j.ctx, level: j.catalog.Level, rest: rest, wokeAt: time.Now()}
 }
 
 func (j *job) runners() int { return max(int(coreShare*float64(j.host.Cores)), 1) }
@@ -58,6 +56,9 @@ func (p *runner) close() {
 	for _, instance := range p.instances {
 		instance.Close()
 	}
+	for _, settler := range p.settlers {
+		settler.Close()
+	}
 }
 
 // pace follows every command and record. It fails once the rehearsal is abandoned.
@@ -69,35 +70,6 @@ func (p *runner) pace() error {
 	time.Sleep(min(time.Duration(p.rest*float64(time.Since(p.wokeAt))), longestRest))
 	p.restAt, p.wokeAt = p.fuel+fuelBetweenRests, time.Now()
 	return context.Cause(p.ctx)
-}
-
-// A conversion takes records from one layout to the next.
-type conversion struct {
-	program   *sandbox.Program
-	from      uint32
-	activated int64
-	instance  *sandbox.Instance // once it has been needed
-}
-
-// convert converts r, as the machine would, if it is in the conversion's layout. Unless the
-// result is OK, r is stuck. Otherwise its value is valid until the conversion is next used.
-func (p *runner) convert(c *conversion, r *table.Record) (result sandbox.Result, err error) {
-	if r.Layout != c.from {
-		return result, nil
-	}
-	if c.instance == nil {
-		if c.instance, err = p.start(c.program); err != nil {
-			return result, err
-		}
-	}
-	result, err = c.instance.Convert(r.Key, r.Value, c.activated)
-	if p.fuel += result.Fuel; int64(len(result.Reply)) > p.limits.RecordBytes {
-		result.Outcome, result.Reason = sandbox.Failed, protocol.RecordTooLarge
-	}
-	if err == nil && result.Outcome == sandbox.OK {
-		r.Value, r.Layout = result.Reply, c.from+1
-	}
-	return result, err
 }
 
 // processorTime returns the time for which work had a core. Rests and other processes do not count.

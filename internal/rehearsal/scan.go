@@ -8,7 +8,10 @@ import (
 	"sync"
 
 	"example.com/rulebook/api/plan"
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/schema"
 )
 
 const (
@@ -31,6 +34,7 @@ const (
 
 // A chunk is the next records in the table's order, and then what came of them.
 type chunk struct {
+	number  int // from 0
 	records []table.Record
 	arena   []byte
 	done    chan struct{}
@@ -47,14 +51,20 @@ func (k *chunk) add(r table.Record) (full bool) {
 }
 
 // scan tries the records. Runners take chunks as they come, and their tallies are added up in order.
-func (j *job) scan() error {
+func (j *job) scan() (*tally, error) {
+	if err := j.suppose(j.scene.Time()); err != nil {
+		return nil, err
+	}
 	found, usage := &j.plan.Records, j.scene.Usage
-	found.Converts, found.Total = j.plan.Repair || j.plan.Next.Layout != j.plan.Active.Layout, usage.Records
-	if j.plan.Repair {
+	found.Converts, found.Total = j.repairsConversion() || j.changesLayouts() || j.request.Job != "", usage.Records
+	if j.repairsConversion() {
 		found.Total = usage.Unconverted
 	}
 	if found.Converts {
-		j.fields = j.newComparer()
+		j.fields = j.passComparer()
+	}
+	if j.forecasts() {
+		j.outcomes = j.outcomeComparer()
 	}
 	stripes, fuel := j.sampleSize()
 	j.sample.Store(found.Total * uint64(stripes) / table.Stripes)
@@ -70,14 +80,14 @@ func (j *job) scan() error {
 		all.Go(func() { j.try(ctx, work) })
 	}
 
-	sum := j.newTally()
+	sum := j.newTally(true)
 	for k := range inOrder {
 		if <-k.done; k.err != nil {
-			return k.err
+			return nil, k.err
 		}
 		if sum.sampled == 0 && j.interpreted != nil {
 			if err := j.interpret(k.records); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		sum.add(&k.tally)
@@ -88,7 +98,7 @@ func (j *job) scan() error {
 		spare <- k
 	}
 	j.report(&sum)
-	return context.Cause(j.ctx)
+	return &sum, context.Cause(j.ctx)
 }
 
 // sampleSize returns the number of the table's stripes to try, and the fuel for them.
@@ -110,9 +120,10 @@ func (j *job) read(ctx context.Context, stripes int, work, inOrder chan<- *chunk
 	defer close(work)
 	defer close(inOrder)
 	defer j.scene.Close()
-	k := new(chunk)
+	k, sent, repairs := new(chunk), 0, j.repairsConversion()
 	send := func() {
-		k.done = make(chan struct{})
+		k.number, k.done = sent, make(chan struct{})
+		sent++
 		work <- k // The runners take all that comes.
 		select {
 		case inOrder <- k:
@@ -126,7 +137,7 @@ func (j *job) read(ctx context.Context, stripes int, work, inOrder chan<- *chunk
 		}
 	}
 	j.scene.Records.Scan(stripes, func(r table.Record) bool {
-		if repaired := j.plan.Repair && r.Layout == j.plan.Next.Layout; !repaired && k.add(r) {
+		if repaired := repairs && entry.Stamp(r.Layout) == entry.Stamp(j.catalog.Stamp); !repaired && k.add(r) {
 			send()
 		}
 		select {
@@ -146,7 +157,7 @@ func (j *job) try(ctx context.Context, work <-chan *chunk) {
 	defer t.close()
 	t.ctx = ctx
 	for k := range work {
-		k.tally, k.err = j.newTally(), context.Cause(ctx)
+		k.tally, k.err = j.newTally(k.number < forecastChunks), context.Cause(ctx)
 		k.took = processorTime(func() {
 			for i := 0; i < len(k.records) && k.err == nil; i++ {
 				k.err = t.try(k.records[i], &k.tally)
@@ -161,7 +172,7 @@ func (j *job) interpret(records []table.Record) error {
 	compiled, interpreted := j.newTrial(j.next), j.newTrial(j.interpreted)
 	defer compiled.close()
 	defer interpreted.close()
-	a, b := j.newTally(), j.newTally()
+	a, b := j.newTally(true), j.newTally(true)
 	for _, r := range records {
 		if err := cmp.Or(compiled.try(r, &a), interpreted.try(r, &b)); err != nil {
 			return err
@@ -186,12 +197,47 @@ func (j *job) report(sum *tally) {
 	found.DroppedTotals = slices.DeleteFunc(append([]string{}, j.before.Description().Totals...), func(name string) bool {
 		return slices.Contains(j.next.Description().Totals, name)
 	})
+	found.Events, j.plan.Lacks = sum.events, j.lacks(sum)
+	if sum.forecast != nil {
+		j.plan.Timers = sum.forecast.report(j.outcomes)
+	}
 	if found.Converts && sum.sampled > 0 {
-		quota := j.scene.Usage.Quotas(&j.catalog.Limits)[0]
-		growth := int64(float64(sum.growth) * float64(found.Total) / float64(sum.sampled))
-		found.Quota = plan.Quota{Limit: quota.Limit, Before: quota.Used, After: quota.Used + growth}
+		scale := float64(found.Total) / float64(sum.sampled)
+		found.Quota, found.KeptBytes = j.room(int64(scale*float64(sum.growth))), int64(scale*float64(sum.keptBytes))
 		each := j.busyFor(sum.took.Seconds() * float64(sum.conversionFuel) / float64(max(sum.fuel, 1)) / float64(sum.sampled))
 		spare := max(plan.MostLoad-j.plan.Commands.Load, 0)
 		found.MigrationSeconds = float64(found.Total) / max(spare/each, slowestSweep)
 	}
+}
+
+// room says how the records would fit, once they had grown by so many bytes.
+func (j *job) room(growth int64) plan.Quota {
+	quotas := j.scene.Usage.Quotas(&j.catalog.Limits)
+	q := plan.Quota{Limit: quotas[0].Limit, Ceiling: j.catalog.Ceiling.NewRecords, Before: quotas[0].Used, After: quotas[0].Used + growth}
+	quotas[0].Used = q.After
+	if _, full := (status.Machine{Memory: j.host.Memory}).Shortage(quotas); full {
+		q.Overfills = j.host.Name
+	}
+	return q
+}
+
+// lacks lists what the next rules do not declare, if the active ones do or the sample has it.
+func (j *job) lacks(sum *tally) (list []plan.Lack) {
+	add := func(lack plan.Lack, declares func(*schema.Description) bool) {
+		if !declares(j.next.Description()) && (lack.Keys > 0 || declares(j.active.Description())) {
+			list = append(list, lack)
+		}
+	}
+	for id, t := range j.catalog.Tables {
+		add(plan.Lack{Name: t.Name, Keys: sum.rows[id]}, func(d *schema.Description) bool {
+			_, declared := d.Table(t.Name)
+			return declared || t.Kept
+		})
+	}
+	for id, t := range j.catalog.Timers {
+		add(plan.Lack{Name: t.Name, Timer: true, Keys: sum.timers[id]}, func(d *schema.Description) bool {
+			return slices.Contains(d.Timers, schema.Timer{Name: t.Name, Table: j.catalog.Tables[t.Owner].Name})
+		})
+	}
+	return list
 }

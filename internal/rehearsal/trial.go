@@ -1,110 +1,59 @@
 package rehearsal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/big"
-	"slices"
 	"strings"
-	"time"
 
 	"example.com/rulebook/api/plan"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
 )
 
-// A tally is what came of some records.
-type tally struct {
-	sampled, stuck, uncounted uint64
-	failures                  uint64 // of the next rules, to convert or to count
-	stuckExamples             []plan.Mishap
-	bytesBefore, bytesAfter   uint64
-	growth                    int64 // from how they are stored now, so by a running migration too
-	totals                    []plan.Total
-	fields                    []fieldTally // if the records are converted
-
-	sum                  table.Sum // of every outcome
-	fuel, conversionFuel int64
-	took                 time.Duration
-}
-
-func (j *job) newTally() tally {
-	t := tally{stuckExamples: []plan.Mishap{}, totals: []plan.Total{}}
-	for _, name := range sharedTotals(j.before.Description(), j.next.Description()) {
-		t.totals = append(t.totals, plan.Total{Name: name, Before: new(big.Int), After: new(big.Int), Examples: []plan.Mishap{}})
-	}
-	if j.fields != nil {
-		t.fields = make([]fieldTally, len(j.fields.pairs))
-	}
-	return t
-}
-
-func sharedTotals(old, next *schema.Description) []string {
-	return slices.DeleteFunc(slices.Clone(old.Totals), func(name string) bool { return !slices.Contains(next.Totals, name) })
-}
-
-func (t *tally) add(u *tally) {
-	t.sampled, t.stuck, t.uncounted = t.sampled+u.sampled, t.stuck+u.stuck, t.uncounted+u.uncounted
-	t.bytesBefore, t.bytesAfter = t.bytesBefore+u.bytesBefore, t.bytesAfter+u.bytesAfter
-	t.fuel, t.conversionFuel, t.took = t.fuel+u.fuel, t.conversionFuel+u.conversionFuel, t.took+u.took
-	t.failures, t.growth = t.failures+u.failures, t.growth+u.growth
-	t.stuckExamples = addMishaps(t.stuckExamples, u.stuckExamples...)
-	for i := range u.fields {
-		t.fields[i].emptied.add(&u.fields[i].emptied)
-		t.fields[i].altered.add(&u.fields[i].altered)
-	}
-	for i, more := range u.totals {
-		total := &t.totals[i]
-		total.Before.Add(total.Before, more.Before)
-		total.After.Add(total.After, more.After)
-		total.Changed, total.Examples = total.Changed+more.Changed, addMishaps(total.Examples, more.Examples...)
-	}
-}
-
-func addMishaps(list []plan.Mishap, more ...plan.Mishap) []plan.Mishap {
-	return append(list, more[:min(len(more), mostMishaps-len(list))]...)
-}
-
-// A trial takes records through the upgrade, one at a time.
+// A trial takes entries through the upgrade or the job, one at a time.
 type trial struct {
 	*runner
-	running, upgrade conversion // either may be from layout 0, which no record has
-	before, after    counter
-	fields           *comparer // nil unless the records are converted
+	registry *machine.Registry
+	now      int64
+	// earlier runs the steps that are outstanding already. It is nil in a repair, which takes those over.
+	earlier *machine.Settler
+	// These are nil unless there is a conversion or a job to try.
+	pass   *machine.Settler
+	fields *entryComparer
 
+	rules         *schema.Description
+	before, after counter
+	forecaster    *forecaster // or nil
+
+	entry   entry.Entry
 	scratch []byte
 	share   big.Int
 }
 
-// A counter asks one version for a record's shares of its totals.
-type counter struct {
-	program  *sandbox.Program
-	instance *sandbox.Instance // once it has been needed
-	shares   []int64
-}
-
-func (j *job) newTrial(next *sandbox.Program) *trial {
-	t := &trial{runner: j.newRunner(), before: counter{program: j.before}, after: counter{program: next}}
-	list := j.conversions(next, true, j.scene.Time())
-	if j.plan.Records.Converts {
-		t.upgrade, list = list[len(list)-1], list[:len(list)-1]
-		t.fields = j.newComparer()
+func (j *job) newTrial(rules *sandbox.Program) *trial {
+	next := j.course(rules, true)
+	t := &trial{runner: j.newRunner(), registry: next.Registry, now: j.scene.Time(), rules: next.Active().Description, before: j.newCounter(j.before), after: j.newCounter(rules)}
+	if !j.request.Repair {
+		t.earlier = t.settler(j.course(j.active, false))
 	}
-	if len(list) > 0 {
-		t.running = list[0]
+	if j.plan.Records.Converts {
+		t.pass, t.fields = t.settler(next), j.passComparer()
+	}
+	if j.forecasts() {
+		t.forecaster = j.newForecaster(t.runner, next)
 	}
 	return t
-}
-
-func (j *job) newComparer() *comparer {
-	return newComparer(j.next.Description().Previous, j.next.Description().Record)
 }
 
 func (t *trial) try(r table.Record, into *tally) error {
 	fuel := t.fuel
 	t.scratch = append(t.scratch[:0], r.Key...)
-	if err := t.follow(r, into); err != nil {
+	if err := cmp.Or(t.countParts(r, into), t.follow(r, into)); err != nil {
 		return err
 	}
 	t.scratch = binary.AppendVarint(t.scratch, t.fuel-fuel)
@@ -112,40 +61,95 @@ func (t *trial) try(r table.Record, into *tally) error {
 	return t.pace()
 }
 
-// follow tallies one record, and adds its outcome to t.scratch.
-func (t *trial) follow(r table.Record, into *tally) error {
-	stored := len(r.Value)
-	// A record that the running migration fails on is none of this upgrade's doing.
-	if result, err := t.convert(&t.running, &r); err != nil || result.Outcome != sandbox.OK {
-		into.uncounted++
+func (t *trial) countParts(r table.Record, into *tally) error {
+	if err := decode(t.registry, &t.entry, r); err != nil {
 		return err
 	}
-	old := r.Value
-	result, err := t.convert(&t.upgrade, &r)
-	if err != nil {
+	for _, row := range t.entry.Rows {
+		into.rows[row.Table]++
+	}
+	for _, timer := range t.entry.Timers {
+		into.timers[timer.ID]++
+	}
+	return nil
+}
+
+// follow tallies one entry, and adds its outcome to t.scratch.
+func (t *trial) follow(stored table.Record, into *tally) error {
+	old := stored
+	if t.earlier != nil {
+		settled, err := t.settle(t.earlier, stored, t.now)
+		if err != nil || unfinished(&settled) { // which is none of this upgrade's doing
+			into.uncounted++
+			return err
+		}
+		if old = settled.Record; !exists(old) {
+			return nil
+		}
+	}
+	next, stuck, err := t.runPass(old, into)
+	if t.scratch = append(t.scratch, next.Value...); err != nil || stuck {
 		return err
 	}
-	t.scratch = append(append(t.scratch, result.Reason...), r.Value...)
-	if into.conversionFuel += result.Fuel; result.Outcome != sandbox.OK {
-		into.stuck, into.failures = into.stuck+1, into.failures+1
-		into.stuckExamples = addMishaps(into.stuckExamples, plan.Mishap{Key: string(r.Key), What: trouble(result)})
-		return nil
-	}
-	into.bytesBefore, into.bytesAfter = into.bytesBefore+uint64(len(r.Key)+len(old)), into.bytesAfter+uint64(len(r.Key)+len(r.Value))
-	into.growth += int64(len(r.Value) - stored)
+	into.bytesBefore += uint64(len(old.Key) + len(old.Value))
+	into.bytesAfter += uint64(len(next.Key) + len(next.Value))
+	into.growth += int64(len(next.Value) - len(stored.Value))
 	if t.fields != nil {
-		t.fuel += comparingFuel * int64(len(old)+len(r.Value))
-		if err := t.fields.compare(r.Key, old, r.Value, into.fields); err != nil {
+		t.fuel += comparingFuel * int64(len(old.Value)+len(next.Value))
+		if _, err := t.fields.compare(old.Key, old, next, into.fields); err != nil {
+			return err
+		}
+		into.keptBytes += t.fields.keptBytes()
+	}
+	if len(into.totals) > 0 {
+		if err := t.compareShares(old, next, into); err != nil {
 			return err
 		}
 	}
-	if len(into.totals) == 0 {
-		return nil
-	}
-	return t.compareShares(r.Key, old, r.Value, into)
+	return t.forecast(old, next, into)
 }
 
-func (t *trial) compareShares(key, old, converted []byte, into *tally) error {
+// runPass takes an entry through the conversion or the job, if there is one.
+func (t *trial) runPass(old table.Record, into *tally) (next table.Record, stuck bool, err error) {
+	if t.pass == nil {
+		return old, false, nil
+	}
+	passed, err := t.settle(t.pass, old, passOnly)
+	if err != nil {
+		return next, false, err
+	}
+	into.conversionFuel += passed.Fuel
+	if why := passed.Stuck; why != nil {
+		t.scratch = append(t.scratch, why.Reason...)
+		into.stuck, into.failures = into.stuck+1, into.failures+1
+		into.stuckExamples = addMishaps(into.stuckExamples, plan.Mishap{Key: string(old.Key), What: trouble(why.Reason, why.Printed)})
+		return old, true, nil
+	}
+	t.scratch = append(t.scratch, passed.Log...)
+	for step := range passed.Log.Steps() {
+		for event := range step.Events.All() {
+			into.events[t.rules.Events[event.Position].Name]++
+		}
+		if step.Kind == entry.JobStep {
+			into.job.count(old, &passed)
+		}
+	}
+	return passed.Record, false, nil
+}
+
+func (t *trial) forecast(old, next table.Record, into *tally) error {
+	if into.forecast == nil {
+		return nil
+	}
+	if t.earlier == nil && t.pass != nil { // Its conversion is being repaired, so the active one is no guide.
+		old = table.Record{}
+	}
+	err := t.forecaster.try(old, next, into.forecast)
+	t.scratch = append(t.scratch, t.forecaster.outcomes...)
+	return err
+}
+
+func (t *trial) compareShares(old, converted table.Record, into *tally) error {
 	if result, err := t.count(&t.before, old); err != nil || result.Outcome != sandbox.OK {
 		into.uncounted++
 		return err
@@ -167,31 +171,13 @@ func (t *trial) compareShares(key, old, converted []byte, into *tally) error {
 		}
 		what := fmt.Sprintf("%d becomes %d", before, after)
 		if result.Outcome != sandbox.OK {
-			what = fmt.Sprintf("%d can no longer be counted: %s", before, trouble(result))
+			what = fmt.Sprintf("%d can no longer be counted: %s", before, trouble(result.Reason, result.Printed))
 		}
-		total.Changed, total.Examples = total.Changed+1, addMishaps(total.Examples, plan.Mishap{Key: string(key), What: what})
+		total.Changed, total.Examples = total.Changed+1, addMishaps(total.Examples, plan.Mishap{Key: string(old.Key), What: what})
 	}
 	return nil
 }
 
-// count fills in a counter's shares, which are zero if it fails.
-func (p *runner) count(c *counter, record []byte) (result sandbox.Result, err error) {
-	if c.instance == nil {
-		if c.instance, err = p.start(c.program); err != nil {
-			return result, err
-		}
-		c.shares = make([]int64, len(c.program.Description().Totals))
-	}
-	clear(c.shares)
-	result, err = c.instance.Shares(c.shares, record)
-	p.fuel += result.Fuel
-	return result, err
-}
-
-func (c *counter) share(total string) int64 {
-	return c.shares[slices.Index(c.program.Description().Totals, total)]
-}
-
-func trouble(r sandbox.Result) string {
-	return strings.TrimSuffix(r.Reason+", "+firstLine(r.Printed), ", ")
+func trouble(reason string, printed []byte) string {
+	return strings.TrimSuffix(reason+", "+firstLine(printed), ", ")
 }

@@ -2,58 +2,64 @@ package rehearsal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/rehearsal/past"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/schema"
 )
 
-// A world is one version of the rules, and the records as its calls have left them.
-// It answers as the machine would, and a test holds it to that.
+// A world is one course, and the entries as its calls have left them.
+// It settles each entry itself before a call gets it, so that what a call changes is known apart from what steps do.
 type world struct {
 	*runner
-	description *schema.Description
-	rules       *sandbox.Instance
-	conversions []conversion
-	stretch     *past.Stretch
+	*course
+	calls, steps *machine.Settler
+	earlier      *machine.Settler // ends the running pass before the next rules come; nil if there is no need
+	activated    int64
+	stretch      *past.Stretch
 
-	records map[string][]byte // those touched so far, converted; nil if there is none
-	bytes   int               // that it has had to keep
+	records map[string]table.Record // those touched so far
+	bytes   int                     // that it has had to keep
 
 	// Of the call in hand.
-	touched map[string][]byte
+	time    int64
+	absent  []string // the keys that it found empty
+	refusal string   // why one of its entries cannot be used
+	failure error
 	writes  *xxh3.Hasher
-	changes []change // once it has ended, in no order
+	changes []change // once it has ended
+	events  entry.Events
 }
 
-// A change is what a call did to one record. Either value is nil if there was no record.
+// A change is what a call did to one entry.
 type change struct {
 	key           string
-	before, after []byte
+	before, after table.Record
 }
 
 // newWorld returns one that must be opened, and then closed.
-func (j *job) newWorld(rules *sandbox.Program, next bool, stretch *past.Stretch, activated int64) *world {
-	return &world{
-		runner: j.newRunner(), description: rules.Description(), conversions: j.conversions(rules, next, activated),
-		stretch: stretch, records: map[string][]byte{}, touched: map[string][]byte{}, writes: xxh3.New(),
+func (j *job) newWorld(rules *sandbox.Program, next bool, stretch *past.Stretch) *world {
+	w := &world{runner: j.newRunner(), course: j.course(rules, next), activated: j.activated, stretch: stretch, records: map[string]table.Record{}, writes: xxh3.New()}
+	w.calls, w.steps = w.settler(w.course), w.settler(w.course)
+	w.calls.Watch(w.note)
+	if next && j.catalog.Migration != nil && !j.request.Repair {
+		w.earlier = w.settler(j.course(j.active, false))
 	}
+	return w
 }
 
-// open starts every instance beforehand, since one takes as long as a thousand calls, and must not count as one's cost.
-func (w *world) open(rules *sandbox.Program) (err error) {
-	w.rules, err = w.start(rules)
-	for i := 0; i < len(w.conversions) && err == nil; i++ {
-		w.conversions[i].instance, err = w.start(w.conversions[i].program)
-	}
-	return err
+// open starts the instances beforehand, since one takes as long as a thousand calls, and must not count as one's cost.
+func (w *world) open() error {
+	return errors.Join(w.calls.PrepareCalls(), w.steps.PrepareSteps(), cmp.Or(w.earlier, w.steps).PrepareSteps())
 }
 
 // An answer is what a call came to.
@@ -62,149 +68,135 @@ type answer struct {
 	reason, printed string
 	reply           []byte
 	fuel            int64
-	hash            uint64 // of all this but what was printed, and of the writes
+	hash            uint64 // of all this but what was printed, and of the writes and events
 }
 
-// interruption ends a call before the rules do.
-type interruption struct {
-	outcome machine.Outcome
-	reason  string
-}
+// forfeit stands for the fuel of a call that the host ended for one of these reasons, which is unknown.
+const forfeit = 1_000_000
 
-func (i *interruption) Error() string { return i.reason }
+var interruptions = []string{protocol.TooManyRecords, protocol.BadKey, protocol.RecordTooLarge, protocol.RecordStuck, protocol.CatchingUp}
 
 func (w *world) call(c *past.Call) (answer, error) {
-	clear(w.touched)
+	w.time, w.absent, w.refusal, w.changes = c.Time, w.absent[:0], "", w.changes[:0]
 	w.writes.Reset()
-	w.changes = w.changes[:0]
-	a, err := w.run(c)
-	if stop, ok := errors.AsType[*interruption](err); ok {
-		const forfeit = 1_000_000 // what it had burnt is unknown
-		a, err = answer{outcome: stop.outcome, reason: stop.reason, fuel: forfeit}, nil
-	} else if errors.Is(err, sandbox.ErrBadArguments) {
-		a, err = answer{outcome: machine.Refused, reason: protocol.BadArguments}, nil
+	called, err := w.calls.Call(c.Method, []byte(c.Caller), c.Args, c.Time, w.get)
+	if err = cmp.Or(w.failure, err); err != nil {
+		return answer{}, err
 	}
-	if err != nil {
-		return a, err
+	if w.refusal != "" {
+		called = machine.Called{Receipt: machine.Receipt{Outcome: machine.Refused, Reason: w.refusal}}
 	}
-	if a.outcome == machine.OK {
-		for key, value := range w.touched {
-			if before := w.records[key]; !sameRecord(before, value) {
-				w.changes = append(w.changes, change{key, before, value})
-			}
-			w.keep(key, value)
-		}
+	a := answerOf(&called)
+	if w.events = called.Log.Events(); a.outcome == machine.OK {
+		w.commit(&called)
 	}
+	w.refusal = ""
 	w.note([]byte(a.reason), a.reply)
 	w.writes.Write(binary.AppendVarint([]byte{byte(a.outcome)}, a.fuel))
 	a.hash, w.fuel, w.bytes = w.writes.Sum64(), w.fuel+a.fuel, w.bytes+len(a.reply)
 	return a, w.pace()
 }
 
-// sameRecord tells a record of no bytes from none at all.
-func sameRecord(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
-
-// current returns a record as it is between calls.
-func (w *world) current(key string) (value []byte, stuck bool, err error) {
-	if value, ok := w.records[key]; ok {
-		return value, false, nil
+func answerOf(called *machine.Called) answer {
+	r := &called.Receipt
+	a := answer{outcome: r.Outcome, reason: r.Reason, reply: bytes.Clone(r.Reply), fuel: called.Fuel}
+	if a.outcome == machine.Failed && len(called.Failures) > 0 {
+		a.printed = firstLine(called.Failures[0].Printed)
 	}
-	value, err = w.load([]byte(key))
-	if _, stuck = errors.AsType[*interruption](err); stuck {
-		err = nil
+	if a.fuel == 0 && slices.Contains(interruptions, a.reason) {
+		a.fuel = forfeit
 	}
-	return value, stuck, err
+	return a
 }
 
-func (w *world) run(c *past.Call) (answer, error) {
-	method, ok := w.description.Method(c.Method)
-	if !ok {
-		return answer{outcome: machine.Refused, reason: protocol.UnknownMethod}, nil
+func (w *world) commit(called *machine.Called) {
+	for _, key := range w.absent {
+		w.keep(key, table.Record{})
 	}
-	result, err := w.rules.Call(method, []byte(c.Caller), c.Args, c.Time, w)
-	a := answer{reason: result.Reason, fuel: result.Fuel}
+	hasParts := w.Active().Description.HasParts() // or the settler has told of every write
+	for _, c := range called.Changes {
+		key, after := string(c.Key), table.Record{}
+		if c.Exists {
+			after = table.Record{Key: []byte(key), Value: bytes.Clone(c.Value), Layout: c.Layout}
+		}
+		if before := w.records[key]; !sameEntry(before, after) {
+			w.changes = append(w.changes, change{key, before, after})
+		}
+		if w.keep(key, after); hasParts {
+			w.note(c.Key, c.Value)
+		}
+	}
+	w.writes.Write(called.Log)
+}
+
+// get gives the call in hand an entry. If that cannot be used, the call runs on without it, and its answer is thrown away.
+func (w *world) get(key []byte) (table.Record, bool) {
+	if w.refusal != "" || w.failure != nil {
+		return table.Record{}, false
+	}
+	var r table.Record
+	if r, w.refusal, w.failure = w.current(string(key)); !exists(r) {
+		w.absent = append(w.absent, string(key))
+	}
+	return r, exists(r)
+}
+
+// current returns an entry as it is at the time of the latest call, or the reason for which a call on it would be refused.
+func (w *world) current(key string) (r table.Record, refusal string, err error) {
+	r, touched := w.records[key]
+	if !touched {
+		if r, refusal, err = w.load(key); refusal != "" {
+			return table.Record{}, refusal, nil
+		}
+	}
+	if err != nil || !exists(r) {
+		return table.Record{}, "", err
+	}
+	settled, err := w.settle(w.steps, r, w.time)
+	if err == nil && settled.Stuck == nil {
+		w.keep(key, settled.Record)
+	}
+	if err != nil || unfinished(&settled) {
+		return table.Record{}, refusalOf(&settled), err
+	}
+	return settled.Record, "", nil
+}
+
+// load returns an entry that no call has touched yet, as the course finds it.
+func (w *world) load(key string) (r table.Record, refusal string, err error) {
+	r, found := w.stretch.Get([]byte(key))
+	if !found {
+		return table.Record{}, "", nil
+	}
+	if r.Key, r.Value = []byte(key), bytes.Clone(r.Value); w.earlier == nil {
+		return r, "", nil
+	}
+	settled, err := w.settle(w.earlier, r, w.activated)
+	return settled.Record, refusalOf(&settled), err
+}
+
+func refusalOf(s *machine.Settled) string {
 	switch {
-	case result.Outcome == sandbox.Failed:
-		a.outcome, a.printed = machine.Failed, firstLine(result.Printed)
-	case int64(len(result.Reply)) > w.limits.ReplyBytes:
-		a.outcome, a.reason = machine.Failed, protocol.ReplyTooLarge
-	case result.Outcome == sandbox.Declined:
-		a.outcome, a.reply = machine.Declined, bytes.Clone(result.Reply)
-	default:
-		a.reply = bytes.Clone(result.Reply)
+	case s.Stuck != nil:
+		return protocol.RecordStuck
+	case s.CatchingUp:
+		return protocol.CatchingUp
 	}
-	return a, err
+	return ""
 }
 
-func (w *world) keep(key string, value []byte) {
+func (w *world) keep(key string, r table.Record) {
 	const overhead = 64
 	old, had := w.records[key]
-	if w.records[key], w.bytes = value, w.bytes+len(value)-len(old); !had {
+	if w.records[key], w.bytes = r, w.bytes+len(r.Value)-len(old.Value); !had {
 		w.bytes += len(key) + overhead
 	}
 }
 
-// Get implements sandbox.Records.
-func (w *world) Get(key []byte) ([]byte, bool, error) {
-	value, ok := w.touched[string(key)]
-	if ok {
-		return value, value != nil, nil
-	}
-	if int64(len(w.touched)) == w.limits.Touches {
-		return nil, false, &interruption{machine.Failed, protocol.TooManyRecords}
-	}
-	value, ok = w.records[string(key)]
-	if !ok {
-		var err error
-		if value, err = w.load(key); err != nil {
-			return nil, false, err
-		}
-	}
-	w.touched[string(key)] = value
-	return value, value != nil, nil
-}
-
-// load returns a record that no call has touched yet, in the layout of the rules.
-func (w *world) load(key []byte) ([]byte, error) {
-	r, found := w.stretch.Get(key)
-	if !found {
-		return nil, nil
-	}
-	for i := range w.conversions {
-		if result, err := w.convert(&w.conversions[i], &r); err != nil {
-			return nil, err
-		} else if result.Outcome != sandbox.OK {
-			return nil, &interruption{machine.Refused, protocol.RecordStuck}
-		}
-	}
-	value := append([]byte{}, r.Value...)
-	w.keep(string(key), value)
-	return value, nil
-}
-
-// Put implements sandbox.Records.
-func (w *world) Put(key, value []byte) error {
-	switch {
-	case len(key) == 0 || int64(len(key)) > w.limits.KeyBytes:
-		return &interruption{machine.Failed, protocol.BadKey}
-	case int64(len(value)) > w.limits.RecordBytes:
-		return &interruption{machine.Failed, protocol.RecordTooLarge}
-	}
-	return w.write(key, append([]byte{}, value...))
-}
-
-// Delete implements sandbox.Records.
-func (w *world) Delete(key []byte) error { return w.write(key, nil) }
-
-func (w *world) write(key, value []byte) error {
-	_, _, err := w.Get(key)
-	w.touched[string(key)] = value
-	w.note(key, value)
-	return err
-}
-
-// note adds to the call's hash.
+// note adds to the call's hash, unless it should have ended already.
 func (w *world) note(a, b []byte) {
-	var sums [2 * table.SumBytes]byte
-	w.writes.Write(table.Hash(b, 0).Append(table.Hash(a, 0).Append(sums[:0])))
+	if w.refusal == "" {
+		var sums [2 * table.SumBytes]byte
+		w.writes.Write(table.Hash(b, 0).Append(table.Hash(a, 0).Append(sums[:0])))
+	}
 }

@@ -1,7 +1,6 @@
 package rehearsal
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -13,21 +12,18 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/rehearsal/past"
-	"example.com/rulebook/internal/sandbox"
 )
 
-// A lockstep runs each call under both versions in turn, and compares the records that it leaves.
+// A lockstep runs each call under both versions in turn, and compares the entries that it leaves and the events that it emits.
 // So it sees a difference that a later call would cover up, and need keep no call's writes.
 type lockstep struct {
 	*runner
 	old, next side
-	upgrade   conversion // from layout 0, which no record has, if the layout stays
-	layout    uint32     // of the active rules
-	totals    []string   // that both versions declare
-	fields    *comparer
+	totals    []string // that both versions declare
+	fields    *matcher
 	tallies   []fieldTally
+	events    eventTally
 	found     plan.Writes
 }
 
@@ -39,7 +35,7 @@ type side struct {
 
 // compareWrites replays the calls once more, and adds what they write to the plan and to its methods.
 func (j *job) compareWrites(stretch *past.Stretch, calls []past.Call) error {
-	s, err := j.newLockstep(stretch, calls[0].Time)
+	s, err := j.newLockstep(stretch)
 	defer s.close()
 	if err != nil {
 		return err
@@ -54,6 +50,7 @@ func (j *job) compareWrites(stretch *past.Stretch, calls []past.Call) error {
 	s.found.Fields, s.found.MoreFields = s.fields.report(s.tallies)
 	s.found.Totals = effects(s.totals, j.plan.Commands.Flows())
 	s.found.Seconds = time.Duration(calls[max(s.found.Compared-1, 0)].Time - calls[0].Time).Seconds()
+	s.found.Events = s.events
 	j.plan.Commands.Writes = &s.found
 	return nil
 }
@@ -76,6 +73,9 @@ func effects(totals []string, flows []plan.Flow) []plan.Effect {
 func (j *job) writesDigest() protocol.Digest {
 	sum, c := xxh3.New(), &j.plan.Commands
 	fmt.Fprintln(sum, c.Writes.Compared, c.Writes.Differ)
+	for _, e := range c.Writes.Events {
+		fmt.Fprintln(sum, e.Name, e.Old, e.New, e.Differ)
+	}
 	for _, m := range c.Methods {
 		fmt.Fprintln(sum, m.Name, m.WritesDiffer)
 		for _, f := range m.Totals {
@@ -85,19 +85,15 @@ func (j *job) writesDigest() protocol.Digest {
 	return sum.Sum128().Bytes()
 }
 
-func (j *job) newLockstep(stretch *past.Stretch, activated int64) (s *lockstep, err error) {
-	active, next := j.active.Description(), j.next.Description()
-	s = &lockstep{runner: j.newRunner(), layout: active.Layout, totals: sharedTotals(active, next), fields: newComparer(next.Record, next.Record)}
-	s.tallies = make([]fieldTally, len(s.fields.pairs))
-	s.found.Examples = []plan.Mishap{}
-	if next.Layout != active.Layout {
-		s.upgrade = conversion{program: j.next, from: active.Layout, activated: activated}
-	}
-	s.old = side{j.newWorld(j.active, false, stretch, activated), counter{program: j.active}}
-	s.next = side{j.newWorld(j.next, true, stretch, activated), counter{program: j.next}}
+func (j *job) newLockstep(stretch *past.Stretch) (s *lockstep, err error) {
+	s = &lockstep{runner: j.newRunner(), totals: sharedTotals(j.active.Description(), j.next.Description())}
+	s.old = side{j.newWorld(j.active, false, stretch), j.newCounter(j.active)}
+	s.next = side{j.newWorld(j.next, true, stretch), j.newCounter(j.next)}
+	s.fields = j.newMatcher(s.runner, s.next.course)
+	s.tallies, s.found.Examples = s.fields.newTallies(), []plan.Mishap{}
 	// The three share a goroutine, so one pace must cover them all.
 	s.old.rest, s.next.rest = 0, 0
-	return s, errors.Join(s.old.open(j.active), s.next.open(j.next))
+	return s, errors.Join(s.old.open(), s.next.open())
 }
 
 func (s *lockstep) close() {
@@ -109,19 +105,22 @@ func (s *lockstep) close() {
 func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 	var keys []string
 	var moved [2][]big.Int
+	var events [2][]emitted
 	for i, version := range []*side{&s.old, &s.next} {
 		a, err := version.call(call)
 		if err != nil {
 			return err
 		}
 		s.restAt -= a.fuel
-		if moved[i], err = s.movement(version); err != nil {
+		if moved[i], err = s.movement(&version.counter, s.totals, version.changes); err != nil {
 			return err
 		}
+		events[i] = s.appendEmitted(nil, version.events, version.Active().Description)
 		for _, c := range version.changes {
 			keys = append(keys, c.key)
 		}
 	}
+	s.events.compare(events[0], events[1])
 	for i, name := range s.totals {
 		m.Totals = plan.AddFlow(m.Totals, flowOf(name, &moved[0][i], &moved[1][i]))
 	}
@@ -143,67 +142,23 @@ func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 	return s.pace()
 }
 
-func flowOf(total string, old, next *big.Int) plan.Flow {
-	flow := plan.Flow{Name: total, Old: old, New: next}
-	if old.Cmp(next) != 0 {
-		flow.Differ = 1
-	}
-	return flow
-}
-
-// movement returns how far a version's last call has moved each total. A record that it cannot count has no share.
-func (s *lockstep) movement(version *side) ([]big.Int, error) {
-	moved := make([]big.Int, len(s.totals))
-	tally := func(record []byte, op func(z, x, y *big.Int) *big.Int) error {
-		if record == nil || len(s.totals) == 0 {
-			return nil
-		}
-		if _, err := s.count(&version.counter, record); err != nil {
-			return err
-		}
-		for i, name := range s.totals {
-			op(&moved[i], &moved[i], big.NewInt(version.share(name)))
-		}
-		return nil
-	}
-	for _, c := range version.changes {
-		if err := cmp.Or(tally(c.after, (*big.Int).Add), tally(c.before, (*big.Int).Sub)); err != nil {
-			return nil, err
-		}
-	}
-	return moved, nil
-}
-
-// compareRecord reports whether the next rules have left a record as the active ones have, once theirs is converted.
+// compareRecord reports whether the next rules have left an entry as the active ones have.
 func (s *lockstep) compareRecord(key string) (same bool, err error) {
-	old, oldStuck, oldErr := s.old.current(key)
-	next, nextStuck, nextErr := s.next.current(key)
+	old, oldRefusal, oldErr := s.old.current(key)
+	next, nextRefusal, nextErr := s.next.current(key)
 	switch {
 	case oldErr != nil || nextErr != nil:
 		return false, cmp.Or(oldErr, nextErr)
-	case oldStuck:
+	case oldRefusal != "":
 		return s.mishap(key, "is stuck under the active rules")
-	case nextStuck:
+	case nextRefusal != "":
 		return s.mishap(key, "is stuck under the next rules")
-	case old == nil && next == nil:
-		return true, nil
-	case old == nil:
-		return s.mishap(key, "exists only under the next rules")
-	case next == nil:
-		return s.mishap(key, "exists only under the active rules")
 	}
-	expected := table.Record{Key: []byte(key), Value: old, Layout: s.layout}
-	result, err := s.convert(&s.upgrade, &expected)
-	switch {
-	case err != nil:
-		return false, err
-	case result.Outcome != sandbox.OK:
-		return s.mishap(key, "cannot be converted as the active rules leave it: "+trouble(result))
-	case bytes.Equal(expected.Value, next):
-		return true, nil
+	same, mishap, err := s.fields.match(old, next, s.tallies)
+	if mishap != "" {
+		return s.mishap(key, mishap)
 	}
-	s.fuel += comparingFuel * int64(len(expected.Value)+len(next))
-	return false, s.fields.compare(expected.Key, expected.Value, next, s.tallies)
+	return same, err
 }
 
 // mishap notes a difference that is not one of fields.

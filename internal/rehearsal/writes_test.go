@@ -97,7 +97,7 @@ func TestThePlanShowsWhatCallsWrite(t *testing.T) {
 	c := purses(t, "set cy 1", "close cy 0", "add ada 7", "give bo 3", "check ada 800", "check ada 8").account(t, "testdata/purse/faulty").Commands
 	const want = `{6 3 [{balance kept 1 0 [{ada 7 700}]} ` +
 		`{vouchers kept 1 0 [{bo [{"worth":3,"expires":9}] [{"worth":3,"expires":14}]}]} {vouchers[].expires kept 1 0 [{bo [9] [14]}]}] 0 ` +
-		`[{cy exists only under the next rules}] [{money 7 701 694}] 0.005}`
+		`[{cy exists only under the next rules}] [] [{money 7 701 694}] 0.005}`
 	if got := fmt.Sprint(*c.Writes); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}

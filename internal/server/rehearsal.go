@@ -80,26 +80,40 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	if err != nil {
 		return err
 	}
-	module, refusal := parseModule(d.Module)
-	if refusal != nil {
-		return refusal
+	request := rehearsal.Request{
+		Replaces: d.Replaces, Repair: d.Repair, KeepOld: d.KeepOld, Scheduled: d.Scheduled, Since: d.Since, Interpret: d.Interpret, Job: d.Job, JobArgs: d.JobArgumentsJson,
 	}
-	account, err := run(participant, stream, rehearsal.Request{
-		Module: module, Replaces: d.Replaces, Repair: d.Repair, Scheduled: d.Scheduled, Since: d.Since, Interpret: d.Interpret,
-	})
+	var account any
+	if d.Job != "" {
+		account, err = run(participant, stream, request, participant.DryRun)
+	} else {
+		account, err = rehearseModule(participant, stream, request, d.Module, index)
+	}
 	if err != nil {
 		return err
-	}
-	judgesAll := len(metadata.ValueFromIncomingContext(stream.Context(), plan.FormHeader)) > 0
-	if finding := plan.Overlooked(account); !judgesAll && finding != "" {
-		detail := fmt.Sprintf("the rehearsal found what this caller cannot show: %s. Repeat it with a rulebook of release 1.3.0 or later", finding)
-		return &rehearsal.Refused{Receipt: machine.Receipt{Index: index, Outcome: machine.Refused, Reason: api.CodeBadRequest, Detail: detail}}
 	}
 	text, err := json.Marshal(account)
 	if err != nil {
 		return err
 	}
 	return stream.Send(&api.RehearsalReport{Plan: &api.Plan{Json: string(text)}})
+}
+
+func rehearseModule(participant *rehearsal.Participant, stream rehearsalStream, request rehearsal.Request, module string, index uint64) (*plan.Plan, error) {
+	var refusal *api.Refusal
+	if request.Module, refusal = parseModule(module); refusal != nil {
+		return nil, refusal
+	}
+	account, err := run(participant, stream, request, participant.Run)
+	if err != nil {
+		return nil, err
+	}
+	judgesAll := len(metadata.ValueFromIncomingContext(stream.Context(), plan.FormHeader)) > 0
+	if finding := plan.Overlooked(account); !judgesAll && finding != "" {
+		detail := fmt.Sprintf("the rehearsal found what this caller cannot show: %s. Repeat it with a rulebook of release 1.3.0 or later", finding)
+		return nil, &rehearsal.Refused{Receipt: machine.Receipt{Index: index, Outcome: machine.Refused, Reason: api.CodeBadRequest, Detail: detail}}
+	}
+	return account, nil
 }
 
 // receive gives up when ctx ends, which a stream's own Recv does not.
@@ -120,12 +134,12 @@ func receive(ctx context.Context, stream rehearsalStream) (*api.Direction, error
 }
 
 // run reports progress meanwhile, which also tells the caller that the replica is alive.
-func run(participant *rehearsal.Participant, stream rehearsalStream, request rehearsal.Request) (*plan.Plan, error) {
-	var account *plan.Plan
+func run[Account any](participant *rehearsal.Participant, stream rehearsalStream, request rehearsal.Request, perform func(rehearsal.Request) (*Account, error)) (*Account, error) {
+	var account *Account
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		account, err = participant.Run(request)
+		account, err = perform(request)
 		done <- err
 	}()
 	for tick := time.Tick(reportEvery); ; {

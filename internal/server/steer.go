@@ -36,7 +36,7 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 		return nil, grpcError(refusal)
 	}
 	command := machine.Command{
-		Kind: machine.Activate, Module: module, Replaces: a.Replaces, Repair: a.Repair, Rehearsal: a.Rehearsal,
+		Kind: machine.Activate, Module: module, Replaces: a.Replaces, Repair: a.Repair, KeepOld: a.KeepOld, Rehearsal: a.Rehearsal,
 		Probation: protocol.UsualTerms, At: a.At,
 	}
 	if p := a.Probation; p != nil {

@@ -1,0 +1,102 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Event counts the events of one name, under the active rules and under the next.
+type Event struct {
+	Name string `json:"name"`
+	Old  uint64 `json:"old"`
+	New  uint64 `json:"new"`
+	// Differ counts the calls, or for timers the keys, for which those are not the same events.
+	Differ   uint64   `json:"differ"`
+	Examples []Change `json:"examples"`
+}
+
+// Timers compares what the two versions make of some keys in the days to come, if no call touches them.
+type Timers struct {
+	Days int    `json:"days"`
+	Keys uint64 `json:"keys"` // that were tried
+	// CutShort of them have timers that run too often, or for too long, to be followed for all those days.
+	CutShort uint64 `json:"cut_short"`
+	Steps    []Step `json:"steps"`
+	// Differ of the keys end with other rows or timers.
+	Differ     uint64  `json:"differ"`
+	Fields     []Field `json:"fields"`
+	MoreFields int     `json:"more_fields,omitempty"`
+	Events     []Event `json:"events"`
+	Totals     []Flow  `json:"totals"` // those that move. Each counts keys, and not calls
+}
+
+// Step counts the runs of one timer under the active rules and under the next, or those of a job that a repair takes over.
+type Step struct {
+	Name string `json:"name"` // such as timer:renew
+	Old  uint64 `json:"old"`
+	New  uint64 `json:"new"`
+	// Under the next rules, it fails for so many keys. NewFailures of those are keys for which it does not under the active ones.
+	Failures    uint64   `json:"failures"`
+	NewFailures uint64   `json:"new_failures"`
+	Examples    []Mishap `json:"examples"`
+}
+
+// A Lack is a table or a timer that the cluster has, and that the next rules do not declare.
+type Lack struct {
+	Name  string `json:"name"`
+	Timer bool   `json:"timer"`
+	Keys  uint64 `json:"keys"` // of the sample, that have it
+}
+
+func (p *Plan) judgeEvents(events []Event, of string) {
+	for _, e := range events {
+		if e.Differ > 0 {
+			p.warn("%d %s would emit other events %q: %d in all, where the active rules emit %d", e.Differ, of, e.Name, e.New, e.Old)
+		}
+	}
+}
+
+// judgeTimers does not block for a failure that the active rules have too, or one bad key would stop every new price.
+func (p *Plan) judgeTimers() {
+	t := p.Timers
+	if t == nil {
+		return
+	}
+	for _, s := range t.Steps {
+		name := strings.Replace(s.Name, ":", " ", 1)
+		if s.NewFailures > 0 {
+			p.block(TimerFails, "within %d days, the %s would newly fail for %d of %d keys", t.Days, name, s.NewFailures, t.Keys)
+		}
+		if s.Failures > s.NewFailures {
+			p.warn("the %s fails for %d of %d keys under the active rules, and still would", name, s.Failures-s.NewFailures, t.Keys)
+		}
+	}
+	if t.Differ > 0 {
+		p.warn("within %d days, the timers would leave %d of %d keys otherwise than the active rules would", t.Days, t.Differ, t.Keys)
+	}
+	for _, f := range t.Totals {
+		if f.Differ > 0 {
+			p.warn("the timers of those keys would move the total %q by %+d, and under the active rules by %+d", f.Name, f.New, f.Old)
+		}
+	}
+	p.judgeEvents(t.Events, fmt.Sprintf("of %d keys' timers", t.Keys))
+}
+
+func (p *Plan) judgeLacks() {
+	for _, l := range p.Lacks {
+		if l.Timer {
+			p.warn("the next rules lack the timer %q, which is set in %s. It waits until some version has it again", l.Name, p.Records.some(l.Keys))
+		} else {
+			p.warn("the next rules lack the table %q, which has a row in %s. Its rows are kept as they are, and may go stale", l.Name, p.Records.some(l.Keys))
+		}
+	}
+	if p.KeepOld && !p.Records.Converts {
+		p.warn("no layout changes, so --keep-old keeps nothing")
+	}
+}
+
+// Fits reports whether a plan that has been judged finds room for the records as they would be, with any old rows that are kept.
+func (p *Plan) Fits() bool {
+	return !slices.ContainsFunc(p.Blocks, func(b Block) bool { return b.Code == OverQuota })
+}
