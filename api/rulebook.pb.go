@@ -2850,7 +2850,9 @@ type Migration struct {
 	Swept  bool `protobuf:"varint,8,opt,name=swept,proto3" json:"swept,omitempty"`
 	Paused bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
 	// A repair was rolled back, so no record is converted until another repair comes.
-	RepairNeeded  bool `protobuf:"varint,10,opt,name=repair_needed,json=repairNeeded,proto3" json:"repair_needed,omitempty"`
+	RepairNeeded bool `protobuf:"varint,10,opt,name=repair_needed,json=repairNeeded,proto3" json:"repair_needed,omitempty"`
+	// What it does, unless that is only to convert the records: such as "running the job goodwill".
+	Doing         string `protobuf:"bytes,11,opt,name=doing,proto3" json:"doing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2953,6 +2955,13 @@ func (x *Migration) GetRepairNeeded() bool {
 		return x.RepairNeeded
 	}
 	return false
+}
+
+func (x *Migration) GetDoing() string {
+	if x != nil {
+		return x.Doing
+	}
+	return ""
 }
 
 type Activation struct {
@@ -5952,7 +5961,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12\x1c\n" +
 	"\tincapable\x18\x04 \x01(\bR\tincapable\x12\x12\n" +
-	"\x04away\x18\x05 \x01(\bR\x04away\"\x95\x02\n" +
+	"\x04away\x18\x05 \x01(\bR\x04away\"\xab\x02\n" +
 	"\tMigration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vfrom_layout\x18\x02 \x01(\rR\n" +
@@ -5966,7 +5975,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05swept\x18\b \x01(\bR\x05swept\x12\x16\n" +
 	"\x06paused\x18\t \x01(\bR\x06paused\x12#\n" +
 	"\rrepair_needed\x18\n" +
-	" \x01(\bR\frepairNeeded\"\x83\x02\n" +
+	" \x01(\bR\frepairNeeded\x12\x14\n" +
+	"\x05doing\x18\v \x01(\tR\x05doing\"\x83\x02\n" +
 	"\n" +
 	"Activation\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1a\n" +

@@ -87,7 +87,7 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	if c.Batch != "" {
 		return c.runBatch(ctx, out)
 	}
-	arguments, err := c.arguments()
+	arguments, err := jsonArguments(c.Arguments)
 	if err != nil {
 		return err
 	}
@@ -122,9 +122,10 @@ func lead(code string) string {
 	return "Each replica logs what they printed, such as a panic: under dev, in " + filepath.Join(devFolder, "r1", logName)
 }
 
-func (c *callCommand) arguments() (json.RawMessage, error) {
-	arguments := []byte(c.Arguments)
-	if c.Arguments == "-" {
+// jsonArguments checks an object from the command line, or reads one from standard input.
+func jsonArguments(given string) (json.RawMessage, error) {
+	arguments := []byte(given)
+	if given == "-" {
 		var err error
 		if arguments, err = io.ReadAll(text.NewReader(os.Stdin)); err != nil {
 			return nil, err

@@ -120,7 +120,7 @@ func migrationOf(c *machine.Catalog) *api.Migration {
 	}
 	reply := &api.Migration{
 		Version: m.Version, FromLayout: m.From, ToLayout: m.To, Total: m.Total, Left: m.Left, Stuck: m.Stuck, Swept: m.Swept, Paused: m.Paused,
-		RepairNeeded: c.RepairNeeded,
+		RepairNeeded: c.RepairNeeded, Doing: c.DescribePass(),
 	}
 	for _, key := range m.StuckKeys {
 		reply.StuckKeys = append(reply.StuckKeys, []byte(key))

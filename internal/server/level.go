@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server/console"
 )
 
@@ -51,4 +52,16 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 func LacksLevel(name string, own *status.Status, level int) *api.Refusal {
 	return refuse(protocol.WrongLevel, "replica %s runs rulebook %s, which supports only format %v. Nothing was changed: install a rulebook there that supports level %d",
 		name, own.Release, own.Levels, level)
+}
+
+// checkLevel keeps a command out of the log while a replica of an earlier release may be there to halt at it.
+func (s *Server) checkLevel(ctx context.Context, c *machine.Command) *api.Refusal {
+	if !c.NeedsEntries() {
+		return nil
+	}
+	_, catalog, refusal := s.look(ctx)
+	if refusal != nil || release.Entries.At(catalog.Level) {
+		return refusal
+	}
+	return refuse(protocol.WrongLevel, "jobs, timers and kept rows need format level %d, and the cluster is at level %d. Nothing was changed: raise it with `rulebook level`", release.Entries, catalog.Level)
 }

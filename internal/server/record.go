@@ -3,23 +3,29 @@ package server
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
-	"slices"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/schema"
+	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/replica/apply"
 )
 
 // recentWrites is how many a look-up lists.
 const recentWrites = 20
 
-// lookUp is a record as it is stored, and the writes that led up to that.
+// lookUp is an entry as it is stored, and the writes that led up to that.
 type lookUp struct {
 	Key    string          `json:"key"`
 	Index  uint64          `json:"index"`
 	Layout uint32          `json:"layout,omitempty"`
 	Record json.RawMessage `json:"record"` // null if there is none
+	Tables json.RawMessage `json:"tables,omitempty"`
+	Timers json.RawMessage `json:"timers,omitempty"`
+	// AwaitsSweep says that the running migration, job or drop has yet to reach it.
+	AwaitsSweep bool `json:"awaits_sweep,omitempty"`
 	// Writes are all that touched the key between WritesAfter and Index.
 	Writes      []json.RawMessage `json:"writes"`
 	WritesAfter uint64            `json:"writes_after"`
@@ -43,15 +49,8 @@ func (s *Server) getRecord(r *http.Request) (any, *api.Refusal) {
 	if err != nil {
 		return nil, &api.Refusal{Code: api.CodeTimeout, Message: "the record could not be read: " + err.Error(), Retryable: true}
 	}
-	found := lookUp{Key: key, Index: stored.Index, Layout: stored.Layout}
-	if stored.Found {
-		versions := s.backend.Catalog().Versions
-		at := slices.IndexFunc(versions, func(v machine.Version) bool { return v.Description.Layout == stored.Layout })
-		if at >= 0 {
-			found.Record, _ = schema.NewRecord(versions[at].Description.Record).AppendJSON(nil, stored.Value)
-		}
-	}
-	if stored.Spoilt || stored.Found && found.Record == nil {
+	found := lookUp{Key: key, Index: stored.Index}
+	if stored.Spoilt || stored.Found && found.read(stored) != nil {
 		return nil, &api.Refusal{Code: api.CodeHalted, Message: "this replica's copy of the record is damaged: ask another", Retryable: true}
 	}
 	writes, after := s.readers.Latest(ctx, key, stored.Index, recentWrites)
@@ -60,4 +59,20 @@ func (s *Server) getRecord(r *http.Request) (any, *api.Refusal) {
 		return nil, refusal
 	}
 	return found, nil
+}
+
+// read fills in all that an entry holds.
+func (l *lookUp) read(stored apply.Stored) error {
+	var e entry.Entry
+	c := stored.Catalog
+	if err := c.Decode(&e, table.Record{Value: stored.Value, Layout: stored.Layout}); err != nil {
+		return err
+	}
+	object := fmt.Appendf(nil, `{"layout":%d`, c.TableIn(stored.Layout, entry.Records).Layout)
+	object, err := machine.NewPrinter(c).AppendEntry(object, &e, stored.Layout)
+	if err != nil {
+		return err
+	}
+	l.AwaitsSweep = c.AwaitsPass(stored.Layout)
+	return json.Unmarshal(append(object, '}'), l)
 }

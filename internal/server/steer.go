@@ -18,6 +18,9 @@ func (s *service) decide(ctx context.Context, command machine.Command, id []byte
 	if refusal := s.mayChange(); refusal != nil {
 		return nil, refusal
 	}
+	if refusal := s.checkLevel(ctx, &command); refusal != nil {
+		return nil, refusal
+	}
 	from, key := connOf(ctx), &api.Command{Id: id, Deadline: deadline}
 	if refusal := s.date(from, key); refusal != nil {
 		return nil, refusal
@@ -66,14 +69,20 @@ func (s *service) Rollback(ctx context.Context, r *api.RollbackRequest) (*api.Ac
 
 var actions = map[api.Action]machine.Kind{
 	api.Action_ACTION_CANCEL: machine.Cancel, api.Action_ACTION_PAUSE: machine.Pause, api.Action_ACTION_RESUME: machine.Resume,
+	api.Action_ACTION_PAUSE_TIMERS: machine.PauseTimers, api.Action_ACTION_RESUME_TIMERS: machine.ResumeTimers,
 }
 
 func (s *service) Steer(ctx context.Context, r *api.SteerRequest) (*api.SteerReply, error) {
 	kind, ok := actions[r.Action]
 	if !ok {
-		return nil, grpcError(refuse(api.CodeBadRequest, "the action must be cancel, pause or resume"))
+		return nil, grpcError(refuse(api.CodeBadRequest, "the action must be cancel, pause, resume, pause_timers or resume_timers"))
 	}
-	receipt, refusal := s.decide(ctx, machine.Command{Kind: kind}, r.Id, r.Deadline)
+	return s.steer(ctx, machine.Command{Kind: kind}, r.Id, r.Deadline)
+}
+
+// steer is decide, for a command whose answer is its index.
+func (s *service) steer(ctx context.Context, command machine.Command, id []byte, deadline int64) (*api.SteerReply, error) {
+	receipt, refusal := s.decide(ctx, command, id, deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}

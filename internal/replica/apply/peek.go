@@ -22,7 +22,8 @@ type Stored struct {
 	Layout uint32
 	Value  []byte
 	// Spoilt says that this replica's memory is damaged there, so that it cannot tell.
-	Spoilt bool
+	Spoilt  bool
+	Catalog *machine.Catalog // which says what it holds
 }
 
 type peeked struct {
@@ -41,7 +42,7 @@ func (a *Applier) Forget(p *Peek) {
 func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
 	for _, p := range peeks {
 		value, layout, found, err := m.PeekChecked(p.Key)
-		all = append(all, peeked{p, Stored{m.Index(), found, layout, bytes.Clone(value), err != nil}})
+		all = append(all, peeked{p, Stored{m.Index(), found, layout, bytes.Clone(value), err != nil, m.Catalog()}})
 	}
 	return all
 }

@@ -1,0 +1,103 @@
+// Package dues is a small rulebook with a table, a list, a timer and a job, each of which can be made to fail.
+package dues
+
+import (
+	"strconv"
+	"strings"
+
+	"example.com/rulebook/sdk"
+)
+
+const millisecond = 1_000_000
+
+type (
+	// Member is the record. Each bill lengthens its Notes by Grow.
+	Member struct {
+		Paid, Gifts, Every int64
+		Grow               int
+		Notes              string
+	}
+	// Join makes the members from First to Last. They are billed In so many milliseconds, and then Every so many, unless that is 0.
+	Join struct {
+		First, Last, Grow int
+		In, Every         int64
+	}
+	// Name names one member.
+	Name struct{ Member string }
+	// Amount is a fee or a gift.
+	Amount struct{ Amount int64 }
+)
+
+var (
+	members = sdk.Records[Member]()
+	cards   = sdk.NewTable[Name]("card", 1)
+	bills   = sdk.NewList[Amount](members, "bills", 1, 3)
+	billed  = sdk.NewEvent[Amount]("billed")
+	bill    = members.Timer("bill")
+)
+
+func join(tx sdk.Tx[Member], j Join) (struct{}, error) {
+	for n := j.First; n <= j.Last; n++ {
+		e := tx.At(strconv.Itoa(n))
+		members.Put(e, &Member{Every: j.Every, Grow: j.Grow})
+		bill.Set(e, tx.Now()+j.In*millisecond)
+	}
+	return struct{}{}, nil
+}
+
+func issue(tx sdk.Tx[Member], n Name) (struct{}, error) {
+	cards.Put(tx.At("card-"+n.Member), &n)
+	return struct{}{}, nil
+}
+
+func look(v sdk.View[Member], n Name) (Member, error) {
+	m, _ := v.Get(n.Member)
+	return *m, nil
+}
+
+// gift fails for a member whose number is the amount.
+func gift(e sdk.Entry, a Amount) {
+	if e.Key() == strconv.FormatInt(a.Amount, 10) {
+		panic("unlucky")
+	}
+	m, _ := members.Get(e)
+	m.Gifts += a.Amount
+	members.Put(e, m)
+}
+
+// Bill is the timer. It fails for the member named by failOn.
+func Bill(fee int64, failOn string) sdk.Part {
+	return bill.Runs(func(e sdk.Entry) {
+		if e.Key() == failOn {
+			panic("cannot bill")
+		}
+		m, _ := members.Get(e)
+		m.Paid += fee
+		m.Notes += strings.Repeat("x", m.Grow)
+		members.Put(e, m)
+		bills.Append(e, &Amount{fee})
+		billed.Emit(e, &Amount{fee})
+		if m.Every > 0 {
+			bill.Set(e, e.Now()+m.Every*millisecond)
+		}
+	})
+}
+
+// Conversion changes nothing. It fails for the member named by failOn.
+func Conversion(failOn string) sdk.Part {
+	return sdk.Convert(members, func(e sdk.Entry, old *Member) Member {
+		if e.Key() == failOn {
+			panic("cannot convert")
+		}
+		return *old
+	})
+}
+
+// Register registers the rules, with more parts.
+func Register(label string, layout uint32, more ...sdk.Part) {
+	sdk.Register(sdk.Rules[Member]{
+		Name: "dues", Label: label, Layout: layout,
+		Methods: []sdk.Method[Member]{sdk.Write("join", "Makes members.", join), sdk.Write("issue", "Issues a card.", issue), sdk.Read("look", "Shows a member.", look)},
+		Parts:   append([]sdk.Part{cards, bills, billed, sdk.Job(members, "gift", "Gives every member an amount.", gift)}, more...),
+	})
+}
