@@ -13,12 +13,12 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/release"
 )
 
 const (
 	migrationPoll = 100 * time.Millisecond
 	namedKeys     = 10
+	keepingLevel  = 4 // the first format level at which old rows can be kept
 )
 
 // CodeRecordsStuck is the code of an upgrade that ends, or cannot begin, because
@@ -153,10 +153,10 @@ func (u *upgrade) checkKeeping(ctx context.Context) error {
 		return err
 	}
 	own, err := u.client.Status(ctx, u.client.Current())
-	if err != nil || release.Entries.At(own.Level) {
+	if err != nil || own.Level >= keepingLevel {
 		return err
 	}
-	message := fmt.Sprintf("keeping the old rows needs format level %d, and the cluster is at level %d; raise it first with `rulebook level --raise %[1]d`", release.Entries, own.Level)
+	message := fmt.Sprintf("keeping the old rows needs format level %d, and the cluster is at level %d; raise it first with `rulebook level --raise %[1]d`", keepingLevel, own.Level)
 	return &Error{Code: protocol.WrongLevel, Message: message}
 }
 

@@ -12,7 +12,6 @@ import (
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/schema"
 )
 
 // A trial takes entries through the upgrade or the job, one at a time.
@@ -26,7 +25,7 @@ type trial struct {
 	pass   *machine.Settler
 	fields *entryComparer
 
-	rules         *schema.Description
+	versions      []machine.Version
 	before, after counter
 	forecaster    *forecaster // or nil
 
@@ -37,7 +36,7 @@ type trial struct {
 
 func (j *job) newTrial(rules *sandbox.Program) *trial {
 	next := j.course(rules, true)
-	t := &trial{runner: j.newRunner(), registry: next.Registry, now: j.scene.Time(), rules: next.Active().Description, before: j.newCounter(j.before), after: j.newCounter(rules)}
+	t := &trial{runner: j.newRunner(), registry: next.Registry, now: j.scene.Time(), versions: next.Versions, before: j.newCounter(j.before), after: j.newCounter(rules)}
 	if !j.request.Repair {
 		t.earlier = t.settler(j.course(j.active, false))
 	}
@@ -128,7 +127,7 @@ func (t *trial) runPass(old table.Record, into *tally) (next table.Record, stuck
 	t.scratch = append(t.scratch, passed.Log...)
 	for step := range passed.Log.Steps() {
 		for event := range step.Events.All() {
-			into.events[t.rules.Events[event.Position].Name]++
+			into.events[t.versions[step.Version-1].Description.Events[event.Position].Name]++
 		}
 		if step.Kind == entry.JobStep {
 			into.job.count(old, &passed)
