@@ -84,7 +84,7 @@ func (v *Version) Plain() protocol.Version {
 			Verdict:       protocol.Verdict(p.GetVerdict()),
 			Terms:         protocol.Terms{Window: p.GetWindow(), Allowed: p.GetAllowed()},
 			Tally:         protocol.Tally{Calls: p.GetCalls(), Failures: p.GetFailures()},
-			ExpectedRises: strings.Join(p.GetExpectedRises(), ","),
+			ExpectedRises: p.GetExpectedRises(),
 			Jump:          p.GetJump().Plain(),
 		},
 	}

@@ -2036,8 +2036,8 @@ type Probation struct {
 	// At the verdict. While it runs, Status has them.
 	Calls    uint32 `protobuf:"varint,4,opt,name=calls,proto3" json:"calls,omitempty"`
 	Failures uint32 `protobuf:"varint,5,opt,name=failures,proto3" json:"failures,omitempty"`
-	// The methods whose share of declined or failed calls is meant to rise.
-	ExpectedRises []string `protobuf:"bytes,6,rep,name=expected_rises,json=expectedRises,proto3" json:"expected_rises,omitempty"`
+	// The methods whose share of declined or failed calls is meant to rise, with commas between them.
+	ExpectedRises string `protobuf:"bytes,6,opt,name=expected_rises,json=expectedRises,proto3" json:"expected_rises,omitempty"`
 	// Present if it failed for a jump in another method's share.
 	Jump          *Jump `protobuf:"bytes,7,opt,name=jump,proto3" json:"jump,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2109,11 +2109,11 @@ func (x *Probation) GetFailures() uint32 {
 	return 0
 }
 
-func (x *Probation) GetExpectedRises() []string {
+func (x *Probation) GetExpectedRises() string {
 	if x != nil {
 		return x.ExpectedRises
 	}
-	return nil
+	return ""
 }
 
 func (x *Probation) GetJump() *Jump {
@@ -5911,7 +5911,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\averdict\x18\x03 \x01(\tR\averdict\x12\x14\n" +
 	"\x05calls\x18\x04 \x01(\rR\x05calls\x12\x1a\n" +
 	"\bfailures\x18\x05 \x01(\rR\bfailures\x12%\n" +
-	"\x0eexpected_rises\x18\x06 \x03(\tR\rexpectedRises\x12%\n" +
+	"\x0eexpected_rises\x18\x06 \x01(\tR\rexpectedRises\x12%\n" +
 	"\x04jump\x18\a \x01(\v2\x11.rulebook.v1.JumpR\x04jump\"\x9a\x01\n" +
 	"\x04Jump\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +

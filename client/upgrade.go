@@ -244,7 +244,7 @@ func (u *upgrade) activate(ctx context.Context) error {
 		At: nanoseconds(u.options.At),
 	}
 	terms := cmp.Or(u.options.Probation, &protocol.UsualTerms)
-	activation.Probation = &api.Probation{Window: terms.Window, Allowed: terms.Allowed, ExpectedRises: u.options.ExpectRise}
+	activation.Probation = &api.Probation{Window: terms.Window, Allowed: terms.Allowed, ExpectedRises: strings.Join(u.options.ExpectRise, ",")}
 	err := u.client.decide(ctx, &activation.Id, &activation.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
 		u.attempts[string(activation.Id)] = true
 		activated, err := rpc.Activate(ctx, activation)

@@ -18,9 +18,8 @@ type Rises struct {
 }
 
 // UsualRises returns those that go with a probation's terms, and with the methods in which a rise is expected.
-func UsualRises(terms protocol.Terms, expected []string) Rises {
-	expected = slices.Compact(slices.Sorted(slices.Values(expected)))
-	rises := Rises{Limits: outcomes.Usual, Expected: strings.Join(expected, ",")}
+func UsualRises(terms protocol.Terms, expected string) Rises {
+	rises := Rises{Limits: outcomes.Usual, Expected: expected}
 	if terms.Lenient() { // the operator has said how many failures are too many
 		rises.Failed = outcomes.Whole
 	}
@@ -28,7 +27,10 @@ func UsualRises(terms protocol.Terms, expected []string) Rises {
 }
 
 func (r Rises) expected() []string {
-	return strings.FieldsFunc(r.Expected, func(c rune) bool { return c == ',' })
+	if r.Expected == "" {
+		return nil
+	}
+	return strings.Split(r.Expected, ",")
 }
 
 // methodCounts is how the active version's calls have ended, by the position of their method. It is empty below level 4.
@@ -106,7 +108,12 @@ func (m *Machine) risesFit(c *Command, d *schema.Description) bool {
 		m.refuse(protocol.WrongLevel, "a probation compares methods only from format level %d on", release.ProbationComparesMethods)
 		return false
 	}
-	for _, name := range c.Rises.expected() {
+	expected := c.Rises.expected()
+	for i, name := range expected {
+		if slices.Contains(expected[:i], name) { // which bounds what the state keeps
+			m.refuse(protocol.BadArguments, "a rise is expected in %.64q twice; name each method once", name)
+			return false
+		}
 		if _, ok := d.Method(name); !ok {
 			m.refuse(protocol.UnknownMethod, "a rise is expected in %.64q, but the next rules have no such method; check its spelling", name)
 			return false

@@ -92,11 +92,14 @@ func TestTheCountsOfMethodsAreInTheDigest(t *testing.T) {
 }
 
 func TestRisesAreChecked(t *testing.T) {
-	for level, want := range map[int]string{3: protocol.WrongLevel, 4: protocol.UnknownMethod} {
-		a := &author{Rand: rand.New(rand.NewPCG(1, 1)), t: t, m: startAt(t, level)}
-		a.activate("dearer", onProbation("add,mvoe"))
-		if got := a.history[len(a.history)-1].receipt; !strings.Contains(got, want) || a.m.Catalog().Active().Number != 1 {
-			t.Errorf("at level %d the activation came to %s, want %s", level, got, want)
+	for _, c := range []struct {
+		level          int
+		expected, want string
+	}{{3, "", protocol.WrongLevel}, {4, "add,mvoe", protocol.UnknownMethod}, {4, "add,", protocol.UnknownMethod}, {4, "add,add", protocol.BadArguments}} {
+		a := &author{Rand: rand.New(rand.NewPCG(1, 1)), t: t, m: startAt(t, c.level)}
+		a.activate("dearer", onProbation(c.expected))
+		if got := a.history[len(a.history)-1].receipt; !strings.Contains(got, c.want) || a.m.Catalog().Active().Number != 1 {
+			t.Errorf("at level %d the activation came to %s, want %s", c.level, got, c.want)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"strings"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
@@ -106,10 +105,7 @@ func probationOf(p protocol.Probation) *api.Probation {
 	if p.Verdict == "" {
 		return nil
 	}
-	out := &api.Probation{Verdict: string(p.Verdict), Window: p.Window, Allowed: p.Allowed, Calls: p.Calls, Failures: p.Failures}
-	if p.ExpectedRises != "" {
-		out.ExpectedRises = strings.Split(p.ExpectedRises, ",")
-	}
+	out := &api.Probation{Verdict: string(p.Verdict), Window: p.Window, Allowed: p.Allowed, Calls: p.Calls, Failures: p.Failures, ExpectedRises: p.ExpectedRises}
 	if j := p.Jump; j.Method != "" {
 		out.Jump = &api.Jump{Method: j.Method, Outcome: j.Outcome, Before: outcomesOf(j.Before), Now: outcomesOf(j.Now)}
 	}
