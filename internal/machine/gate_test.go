@@ -158,7 +158,8 @@ type showing struct {
 	m       *Machine
 	now     int64
 	batches []Batch
-	lines   map[string][]string
+	lines   map[string][]string // by key
+	latest  []string            // of the last command
 }
 
 func plotGenesis(t testing.TB) Genesis {
@@ -185,6 +186,7 @@ func (s *showing) run(lines ...words) (answer string) {
 }
 
 func (s *showing) hear(lines []string) {
+	s.latest = lines
 	for _, line := range lines {
 		key, _, _ := strings.Cut(line, " ")
 		s.lines[key] = append(s.lines[key], line)
@@ -266,25 +268,42 @@ func show(t *testing.T, p *plot, seed uint64, background func(*showing)) {
 	s.replay(p, 2+int(seed%6))
 }
 
-// foresee settles a copy of the entry that a read is about to settle. The function that it returns checks that both came to the same.
+// foresee runs a read or a payment on copies, which the machine is about to run. The function that it returns checks that both came to the same.
 func (s *showing) foresee(w words) func() {
-	value, layout, found := s.m.Peek([]byte(w[1]))
-	if w[0] != "look" || !found || s.m.Catalog().Due(s.now) || s.IntN(10) > 0 {
+	stored, found := s.peek([]byte(w[1]))
+	if w[0] != "look" && w[0] != "pay" || !found || s.m.Catalog().Due(s.now) || s.IntN(8) > 0 {
 		return func() {}
 	}
-	settler := NewSettler(s.m.Catalog(), new(loader))
-	defer settler.Close()
-	settled, err := settler.Settle(table.Record{Key: []byte(w[1]), Value: slices.Clone(value), Layout: layout}, s.now)
+	c := s.m.Catalog()
+	settler := NewSettler(c, new(loader))
+	var called Called
+	var err error
+	if w[0] == "pay" {
+		called, err = settler.Call(w[0], nil, commandsFor(s.t, s.m, w)[0].Args, s.now, s.peek)
+	} else {
+		var settled Settled
+		settled, err = settler.Settle(stored, s.now)
+		called = Called{Log: settled.Log, Changes: []Change{{Record: settled.Record, Exists: err == nil && !settled.Entry.Empty()}}}
+	}
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	want := slices.Concat(s.lines[w[1]], logLines(s.m.Catalog(), 0, settled.Log))
 	return func() {
-		value, layout, found := s.m.Peek([]byte(w[1]))
-		if found == settled.Entry.Empty() || found && (layout != settled.Record.Layout || string(value) != string(settled.Record.Value)) || !slices.Equal(s.lines[w[1]], want) {
-			s.t.Fatalf("a copy of %s settled to %+v, and the entry itself to %q", w[1], settled, value)
+		defer settler.Close()
+		for _, change := range called.Changes {
+			if stored, found := s.peek(change.Key); found != change.Exists || found && fmt.Sprint(stored) != fmt.Sprint(change.Record) {
+				s.t.Fatalf("after %v, a copy is %+v, and the entry itself %+v", w, change, stored)
+			}
+		}
+		if lines := logLines(c, c.Active().Number, called.Log); !slices.Equal(lines, s.latest) {
+			s.t.Fatalf("for %v, a copy published %q, and the entry itself %q", w, lines, s.latest)
 		}
 	}
+}
+
+func (s *showing) peek(key []byte) (table.Record, bool) {
+	value, layout, found := s.m.Peek(key)
+	return table.Record{Key: key, Value: slices.Clone(value), Layout: layout}, found
 }
 
 func (s *showing) compare(p *plot) {

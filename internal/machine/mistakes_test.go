@@ -20,7 +20,7 @@ var mistakes = []mistake{
 	{"a retry that goes back to an old version", "host.go", "t.After = h.version - 1", "t.After = 0"},
 	{"steps that go with a decline", "transaction.go", "case r.changed:", "case r.changed && tx.outcome == OK:"},
 	{"events that outlast a decline", "transaction.go", "if tx.outcome == OK {\n\t\ttx.stored", "if tx.outcome != Failed {\n\t\ttx.stored"},
-	{"the events of a failed conversion", "pass.go", "s.log[:logged]", "s.log[:max(logged, len(s.log))]"},
+	{"the events of a failed step", "settle.go", "ran.Reason = []byte(result.Reason)", "ran.Reason, ran.Events = []byte(result.Reason), s.step.events"},
 	{"a sweep that loses what the table leaves", "sweep.go", "if r.key != nil {", "if r.key != nil && r.stopped == nil {"},
 }
 

@@ -1,7 +1,7 @@
 // Steps is the bank of ../rules with a part of every kind. The tests build it once, and choose a variant by writing
 // its name over the padding below. A name is a letter for the price, the layouts of the records and of the SIMs, and some options:
 //
-//	x  the timers and the job panic for an account with the note "bad", and the conversion for one with "stuck"
+//	x  the timers and the job panic for an account with the note "bad", and the conversions for one with "stuck", or SIM 13
 //	t  it lacks the timer tick
 //	j  it lacks the job
 //	s  it lacks the SIMs
@@ -115,6 +115,13 @@ func convert(e sdk.Entry, a *Account) Account {
 	return *a
 }
 
+func convertSIM(_ sdk.Entry, old *SIM) SIM {
+	if old.Serial == 13 && has("x") {
+		panic("unlucky")
+	}
+	return SIM{old.Serial + 1000}
+}
+
 func look(view sdk.View[Account], c Args) (w Whole, _ error) {
 	e := view.At(c.Key)
 	a, _ := accounts.Get(e)
@@ -196,7 +203,7 @@ func parts() []sdk.Part {
 	case name()[2] == '1':
 		all = append(all, sims)
 	default:
-		all = append(all, sdk.Convert(sims, func(_ sdk.Entry, old *SIM) SIM { return SIM{old.Serial + 1000} }))
+		all = append(all, sdk.Convert(sims, convertSIM))
 	}
 	if has("v") {
 		all = append(all, sdk.Job(accounts, "bonus", "", func(sdk.Entry, Line) {}))
