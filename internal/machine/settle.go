@@ -74,7 +74,7 @@ type settler struct {
 
 	// A step may run in the middle of a call, so it never uses that call's instance.
 	converter runner    // for the running pass
-	timers    [3]runner // the one used last comes first
+	timers    [8]runner // the one used last comes first; to start one takes milliseconds
 
 	step step
 	held []byte // the rows that have been written

@@ -116,7 +116,7 @@ func (r *Replay) Run(batches []consensus.Batch, until Until, emit Emit) (reached
 func (r *Replay) turn(batches []consensus.Batch, until Until, emit Emit) (whole int, reached bool, err error) {
 	r.last = turn{r.at, r.Index(), batches, until}
 	r.machine.Settle(r.Index())
-	r.programs.Keep(modulesInUse(r.Catalog()))
+	r.machine.Unload(append(modulesInUse(r.Catalog()), r.machine.TimerModules()...), r.programs.Keep)
 	if whole, reached, err = r.apply(r.machine.ApplySome, batches, until, emit); err != nil || r.Catalog().Active().Number <= until.Version {
 		return whole, reached, err
 	}
