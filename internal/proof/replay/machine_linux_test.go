@@ -36,6 +36,8 @@ var (
 	keyedShare    = flag.Float64("keyed", 0.1, "the share of writes with a life of five minutes, as over HTTP")
 	longProbation = flag.Bool("probation", true, "keep the new version on probation throughout the rewrite")
 	formatLevel   = flag.Int("level", 3, "the format level")
+	firstRules    = flag.String("from", "v1", "the version of Lanterna to begin with")
+	nextRules     = flag.String("to", "v3", "the version that rewrites the records")
 )
 
 const (
@@ -61,9 +63,9 @@ func BenchmarkMachine(b *testing.B) {
 		calls += int(float64(file.Accounts) / *sweptPerCall)
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(300)) // as a replica does
-	program(b, "v3")
+	program(b, *nextRules)
 	for b.Loop() {
-		genesis := machine.Genesis{Seed: 1, Voters: voters, Level: *formatLevel, Time: launch, Module: module(b, "v1"), Limits: machine.Limits{StateBytes: 24 << 30}}
+		genesis := machine.Genesis{Seed: 1, Voters: voters, Level: *formatLevel, Time: launch, Module: module(b, *firstRules), Limits: machine.Limits{StateBytes: 24 << 30}}
 		if *formatLevel > 3 {
 			genesis.Limits.StateBytes = 256 << 30
 		}
@@ -75,7 +77,7 @@ func BenchmarkMachine(b *testing.B) {
 			r.phase(name, func() int { return r.serve(nil, func(served int) bool { return served < *steadyCalls }) })
 		}
 		if *sweptPerCall > 0 {
-			r.upgrade("v3")
+			r.upgrade(*nextRules)
 			r.phase("rewrite", r.rewrite)
 		}
 		r.hearers.window.Close()
