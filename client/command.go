@@ -59,7 +59,7 @@ type Command struct {
 	// It is off because resending is what hides a replica's failure. Set it if you choose the next replica yourself.
 	// Its gain was not measured. See journal/client-failover.md.
 	Once bool
-	// FailIfFull returns the first "receipts_full" or "memory_full", where the client would otherwise wait for room.
+	// FailIfFull returns the first "receipts_full", "memory_full" or "disk_full", where the client would otherwise wait for room.
 	// That keeps waiting commands from crowding out others. It is off because room usually comes soon. Set it for long lifetimes, whose quota frees slowly.
 	// Its gain was not measured. See journal/bugs/gy-full-event-quota-refuses-all-sessions.md.
 	FailIfFull bool
@@ -215,7 +215,7 @@ func (e *Error) unserved() bool {
 
 // awaitsRoom reports whether the whole cluster lacks room that may come free by itself.
 func (e *Error) awaitsRoom() bool {
-	return e.Code == protocol.ReceiptsFull || e.Code == protocol.MemoryFull
+	return e.Code == protocol.ReceiptsFull || e.Code == protocol.MemoryFull || e.Code == protocol.DiskFull
 }
 
 // Attempt is one sending of a command to one replica.

@@ -17,6 +17,9 @@ const (
 // MemoryFull refuses a call that could add to a state which nearly fills a voter's memory. It is retryable, but every replica says the same.
 const MemoryFull = "memory_full"
 
+// DiskFull refuses every call while the log is about to fill the disks of a majority. It is retryable in the same way.
+const DiskFull = "disk_full"
+
 // Reasons for refusing any command with an id.
 const (
 	IDReused       = "id_reused"        // the id was used for another command

@@ -56,7 +56,6 @@ func QuotasFor(memory int64) (records, receipts, longReceipts int64) {
 func RecordsBeside(present []Quota, newReceipts, newLong int64) int64 {
 	records, receipts, long := Each(present)
 	memory := MemoryFor(records.Limit, receipts.Limit, long.Limit)
-	const mib = 1 << 20
 	spare := max(records.Limit-UsualRecords, 0) / mib
 	given := sort.Search(int(spare), func(given int) bool {
 		return MemoryFor(records.Limit-int64(given)*mib, cmp.Or(newReceipts, receipts.Limit), cmp.Or(newLong, long.Limit)) <= memory

@@ -95,6 +95,7 @@ type Status struct {
 	Receipts uint64            `json:"receipts"`
 	Quotas   []Quota           `json:"quotas"`
 	Memory   int64             `json:"memory_bytes"` // of its machine, or 0 if that is unknown
+	Disk     Disk              `json:"disk,omitzero"`
 	Snapshot *Snapshot         `json:"snapshot"`
 
 	// Probation is the active version's, while it runs or if it has failed.

@@ -98,7 +98,7 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 	}
 }
 
-var errRestart = errors.New("the replica starts again, on a disk that an operator has changed")
+var errRestart = errors.New("the replica starts again, on a disk that an operator has changed, or that has room again")
 
 func serveOnce(ctx context.Context, host, monitor string, config node.Config) error {
 	self := config.Who()

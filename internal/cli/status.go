@@ -65,13 +65,20 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 }
 
 // outage is nil if a member serves, or hears from a voter that does. None can without a majority.
+// One that has withdrawn hears nothing, whatever release 1.2.0 says of its peers.
 func (r roster) outage() error {
 	for _, m := range r {
-		if m.is(status.Serving) || m.Status != nil && slices.ContainsFunc(m.Status.Peers, func(p status.Peer) bool { return p.State == status.Serving }) {
+		if m.is(status.Serving) || m.votes() && slices.ContainsFunc(m.Status.Peers, r.servesUnasked) {
 			return nil
 		}
 	}
 	return errors.New("no majority serves. Start any voters that are down, and do what the reasons above say")
+}
+
+// servesUnasked believes a member's word that a peer serves, unless that peer has spoken for itself.
+func (r roster) servesUnasked(p status.Peer) bool {
+	_, err := r.find(p.Name)
+	return p.State == status.Serving && err != nil
 }
 
 // await returns the first survey in which every voter serves, or none if no wait was asked for.

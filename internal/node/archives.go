@@ -25,8 +25,8 @@ type archiveFile struct {
 	saving     sync.WaitGroup
 }
 
-// recallArchives returns those in the data folder, and the size of the log there.
-func (n *Node) recallArchives(folder string) (known []replica.ArchiveReport, logBytes uint64) {
+// recallArchives returns those in the data folder.
+func (n *Node) recallArchives(folder string) (known []replica.ArchiveReport) {
 	n.archives.path = filepath.Join(folder, "archives.json")
 	text, err := os.ReadFile(n.archives.path)
 	if err == nil {
@@ -36,15 +36,7 @@ func (n *Node) recallArchives(folder string) (known []replica.ArchiveReport, log
 		n.log.Warn("cannot read which archives there are, so it keeps no log for one until its archiver reports", "error", err)
 	}
 	n.archives.count = len(known)
-	filepath.WalkDir(filepath.Join(folder, "log"), func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil {
-			if info, err := entry.Info(); err == nil {
-				logBytes += uint64(info.Size())
-			}
-		}
-		return nil // A file that has gone takes no room.
-	})
-	return known, logBytes
+	return known
 }
 
 // ReportArchive takes an archiver's word on how far it has got.

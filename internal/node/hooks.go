@@ -13,7 +13,7 @@ import (
 // hooks are where the fault build comes in. The release binary has none.
 type hooks struct{}
 
-func newHooks() hooks                                      { return hooks{} }
+func newHooks(string) hooks                                { return hooks{} }
 func (hooks) fs() vfs.FS                                   { return vfs.Default }
 func (hooks) programs(p replica.Programs) replica.Programs { return p }
 func (hooks) watch(context.Context, *Node)                 {}

@@ -42,6 +42,8 @@ var readings = []struct {
 		func(s *status.Status) uint64 { return orZero(s.Migration).Total - orZero(s.Migration).Converted }},
 	{"stuck_records", gauge, "The records whose conversion failed.", func(s *status.Status) uint64 { return orZero(s.Migration).Stuck }},
 	{"archives", gauge, "The archives that an archiver has reported on, and no operator has retired.", func(s *status.Status) uint64 { return uint64(len(s.Archives)) }},
+	{"disk_room_bytes", gauge, "What it can use of its volume: its snapshot, its log and the free space.", func(s *status.Status) uint64 { return uint64(s.Disk.Room()) }},
+	{"disk_needed_bytes", gauge, "The room that it needs for two snapshots and the least log.", func(s *status.Status) uint64 { return uint64(s.Disk.Needed()) }},
 	{"snapshot_index", gauge, "The last command in its snapshot.", func(s *status.Status) uint64 { return orZero(s.Snapshot).Index }},
 }
 

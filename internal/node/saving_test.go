@@ -116,7 +116,7 @@ func TestAFailedSaveOfTheArchivesIsTriedAgain(t *testing.T) {
 	n, _, data, log := startAlone(t)
 	wantSaved := func(want ...replica.ArchiveReport) {
 		t.Helper()
-		if saved, _ := (&Node{log: n.log}).recallArchives(data); !slices.Equal(saved, want) {
+		if saved := (&Node{log: n.log}).recallArchives(data); !slices.Equal(saved, want) {
 			t.Fatalf("the next boot would recall %+v, not %+v", saved, want)
 		}
 	}

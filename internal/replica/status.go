@@ -24,6 +24,7 @@ func (r *Replica) Status() status.Status {
 		Release: release.Version, Levels: release.Levels(), Level: r.level, Voters: r.File.Voters(), Withdrawn: r.broken,
 		Index: s.Command, Time: r.Now().UTC(),
 		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy, Memory: r.Memory,
+		Disk:  r.keeper.Space(),
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),
 	}
 	own.Overridden = len(history.Kept) > 0 || cluster.IsRestored(r.File.ID)
@@ -84,8 +85,9 @@ func (r *Replica) state() status.State {
 
 func (r *Replica) peerStatus(voter int) status.Peer {
 	who, p := r.contacts.Voter(voter), r.roster.Peer(voter)
-	seen := status.Peer{Voter: voter, Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.roster.Reachable(voter), Digests: status.NotCompared}
-	if !seen.Reachable {
+	seen := status.Peer{Voter: voter, Name: who.Name, Site: who.Site, Address: who.Client, Digests: status.NotCompared}
+	// A replica that has withdrawn takes no packets and counts no silence, so all that it has heard is stale.
+	if seen.Reachable = r.roster.Reachable(voter) && !r.broken; !seen.Reachable {
 		return seen
 	}
 	seen.State, seen.Index = p.Report.State, p.Report.Index
@@ -128,6 +130,7 @@ func scheduleOf(s *apply.Batch) *status.Schedule {
 
 func (r *Replica) alarms() []string {
 	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.recent.Alarm(), r.advice.Memory().Alarm, r.disownedAlarm(), r.unconfirmedAlarm(), r.dropped.alarmAt(r.loop.Elapsed())}
+	alarms = append(alarms, r.diskAlarm(), r.ceilingAlarm())
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}

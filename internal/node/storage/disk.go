@@ -5,6 +5,7 @@
 //	doubt        what the log may have lost, until the replica has caught up
 //	snapshots/   the latest snapshot, one on its way in, and those that are still being copied
 //	chosen/      a state that an operator has chosen, until a majority holds it
+//	reserve      room for a start, which is given up when the volume is full
 //	aside/       the last damaged log and snapshot, kept as evidence
 //	history-*/   a log and snapshot that the cluster's history contradicted
 //
@@ -115,6 +116,7 @@ func Create(fs vfs.FS, dir string, id Identity, meta consensus.SnapshotMeta, sta
 
 // Open opens the disk in dir. If its log is missing or damaged, what is left of
 // it is set aside and the disk is durably blank. A blank disk keeps its snapshot.
+// If there is no room to open the log, it can only be read, and [Disk.Failure] says so.
 func Open(fs vfs.FS, dir string, id Identity, log *slog.Logger) (*Disk, error) {
 	return open(fs, dir, id, log, defaultTableSize)
 }
@@ -149,6 +151,8 @@ func (d *Disk) load(root folder, id Identity, log *slog.Logger, tableSize int) (
 	if d.label, err = readLabel(root); err != nil {
 		return err
 	}
+	root.remove(probeName)
+	root.spendReserve()
 	if d.shelf, err = openShelf(root, log); err != nil {
 		return err
 	}
@@ -179,6 +183,9 @@ func recoverLog(root folder, log *slog.Logger, tableSize int) (*batchLog, error)
 	}
 	if found {
 		l, err := openLog(root, log, tableSize)
+		if isFull(err) {
+			return openFullLog(root, log, tableSize, err)
+		}
 		if !errors.Is(err, ErrDamaged) {
 			return l, err
 		}

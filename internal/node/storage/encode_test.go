@@ -116,7 +116,7 @@ func TestARealFileIsWrittenFromAnyOffset(t *testing.T) {
 		check(t, os.WriteFile(path, want[:offset], 0o600))
 		file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		check(t, err)
-		w := newSyncingWriter(file, int64(offset))
+		w := newSyncingWriter(folder{vfs.NewMem(), "."}, file, int64(offset))
 		for part := range slices.Chunk(want[offset:], 300_001) {
 			_, err := w.Write(part)
 			check(t, err)
@@ -153,7 +153,7 @@ func TestAFileThatRefusesDirectAccessGoesThroughTheCache(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	check(t, err)
-	w := newSyncingWriter(&fussyFile{File: file}, 0)
+	w := newSyncingWriter(folder{vfs.NewMem(), "."}, &fussyFile{File: file}, 0)
 	_, err = w.Write(want)
 	check(t, errors.Join(err, w.close()))
 

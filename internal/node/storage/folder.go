@@ -115,10 +115,14 @@ func (f folder) write(name string, data []byte) error {
 	}
 	_, err = file.Write(bytes.Clone(data)) // a vfs.File may change what it is given
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		f.remove(draft)
 		return err
 	}
 	return f.rename(draft, name)
 }
+
+// remove is for a file that only takes room, if it is there at all. The change is not durable.
+func (f folder) remove(name string) { f.fs.Remove(f.file(name)) }
 
 func (f folder) rename(from, to string) error {
 	if err := f.fs.Rename(f.file(from), f.file(to)); err != nil {

@@ -83,6 +83,12 @@ func (m *markFile) set(saves uint64) {
 	m.unsynced.Store(true)
 }
 
+func (m *markFile) close() {
+	if m != nil {
+		m.file.Close()
+	}
+}
+
 // keepSyncing runs until ctx ends.
 func (m *markFile) keepSyncing(ctx context.Context) {
 	for tick := time.Tick(markEvery); ; {

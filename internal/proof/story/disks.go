@@ -46,3 +46,11 @@ func reformat(ts *testscript.TestScript, _ bool, args []string) {
 	_, err = disk.WriteSnapshot(context.Background(), snapshot.Meta, bytes.NewReader(state))
 	ts.Check(err)
 }
+
+// occupy FILE MIB makes a file that takes no real room, but fills the fault build's small disk.
+func occupy(ts *testscript.TestScript, _ bool, args []string) {
+	file, err := os.OpenFile(ts.MkAbs(args[0]), os.O_WRONLY|os.O_CREATE, 0o600)
+	ts.Check(err)
+	defer file.Close()
+	ts.Check(file.Truncate(int64(number(ts, args[1])) << 20))
+}

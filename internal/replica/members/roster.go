@@ -60,6 +60,8 @@ type Report struct {
 
 	Choice *Choice `json:",omitempty"`
 
+	Disk status.Disk `json:",omitzero"` // only while it is tight
+
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration
 	// Sent is the sender's clock, and Echo the receiver's last Sent plus the

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/apply"
@@ -138,6 +139,9 @@ type Keeper struct {
 	fetchFailures int
 	sourceless    bool
 	shortcut      shortcut
+
+	space        status.Disk
+	measuredSize uint64 // of the state in the snapshot that space counts
 
 	Snapshots *Snapshots
 	Forks     *Forks
@@ -274,6 +278,8 @@ func (k *Keeper) load() {
 			l.Log.Info("snapshot loaded", "index", meta.Command, "version", meta.Version, "took", l.Elapsed()-began)
 			k.phase, k.Forks.pastFork = Live, 0
 			k.Trimmer.released = 0
+			k.Snapshots.size = k.cfg.Applier.Head().Usage.Size()
+			k.measuredSize = k.Snapshots.size
 			k.Snapshots.backlog.age, k.Snapshots.backlog.work = 0, 0
 			k.cfg.OnLoaded(r.Staged)
 		}

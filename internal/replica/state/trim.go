@@ -46,7 +46,7 @@ func (t *Trimmer) Inherit(last, bytes uint64) {
 }
 
 func (t *Trimmer) mark(index uint64) {
-	if t.logged-t.milestones[len(t.milestones)-1].logged > t.cfg.Sizes.LogKept/16 {
+	if t.logged-t.milestones[len(t.milestones)-1].logged > t.grain() {
 		t.milestones = append(t.milestones, milestone{index, t.logged})
 	}
 }
@@ -75,7 +75,7 @@ func (t *Trimmer) Saving(writes []consensus.Write) {
 
 // Tick drops the log that no replica is likely to ask for. It takes the first batch that a child or an archive needs.
 func (t *Trimmer) Tick(readersWant func() uint64) {
-	if t.cfg.Loop.Ticks()%trimTicks != 0 {
+	if t.shed(); t.cfg.Loop.Ticks()%trimTicks != 0 {
 		return
 	}
 	if t.keeper.phase == Halted {
@@ -104,8 +104,13 @@ func (t *Trimmer) measure() {
 		t.reachFrom, t.lastReach = snapshot, t.reach
 		t.fits = uint64(max(int64(t.kept())+t.cfg.Disk.RoomForLog(), 0))
 	}
-	next := sort.Search(len(t.milestones), func(i int) bool { return t.milestones[i].index > t.reachFrom })
-	t.reach = t.logged - t.milestones[max(next-1, 0)].logged
+	t.reach = t.after(t.reachFrom)
+}
+
+// after returns about how many bytes of the log follow a batch.
+func (t *Trimmer) after(index uint64) uint64 {
+	next := sort.Search(len(t.milestones), func(i int) bool { return t.milestones[i].index > index })
+	return t.logged - t.milestones[max(next-1, 0)].logged
 }
 
 // least returns the log that stays for replicas that are away. The larger the state, the more is worth replaying to save a copy of it.
@@ -124,7 +129,7 @@ func (t *Trimmer) most() uint64 {
 // up itself, or for whoever copies its snapshot. A voter that hears no majority wants
 // its whole log, since its own snapshot may be the only other copy, and may be damaged.
 func (t *Trimmer) wantedFrom(wanted uint64) uint64 {
-	if t.cfg.Roster.VotesHere() && !t.cfg.Roster.Informed() {
+	if t.cutOff() {
 		return 0
 	}
 	for _, p := range t.cfg.Roster.Following() {
@@ -134,6 +139,8 @@ func (t *Trimmer) wantedFrom(wanted uint64) uint64 {
 	}
 	return wanted
 }
+
+func (t *Trimmer) cutOff() bool { return t.cfg.Roster.VotesHere() && !t.cfg.Roster.Informed() }
 
 // trimHalted keeps a halted replica's disk from filling. It can write no snapshot,
 // so it copies another replica's, which it need not be able to run, and trims up to that.

@@ -81,6 +81,8 @@ type Stock struct {
 	Limit int
 	// Smallest is the voter with the least memory. Releases before 1.3.0 leave it out.
 	Smallest status.Machine `json:",omitzero"`
+	// DisksFull says that the voters admit no calls, for want of room. Those releases leave it out too.
+	DisksFull bool `json:",omitempty"`
 	// The log is final from Base to Last.
 	Base, Last, Snapshot uint64
 	// Behind says that the log ends well short of the root's.

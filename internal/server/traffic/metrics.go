@@ -30,7 +30,7 @@ func (m *Meter) Describe(out chan<- *prometheus.Desc) {
 func (m *Meter) Collect(out chan<- prometheus.Metric) {
 	// Prometheus sees no rise in a series that starts above zero.
 	refusals := map[string]uint64{
-		api.CodeOverloaded: 0, api.CodeNoMajority: 0, protocol.ReceiptsFull: 0, protocol.StateFull: 0, protocol.MemoryFull: 0, protocol.RecordStuck: 0,
+		api.CodeOverloaded: 0, api.CodeNoMajority: 0, protocol.ReceiptsFull: 0, protocol.StateFull: 0, protocol.MemoryFull: 0, protocol.DiskFull: 0, protocol.RecordStuck: 0,
 	}
 	m.mu.Lock()
 	waits, waited, outcomes, failures := m.waits, m.waited, m.outcomes, maps.Clone(m.failures)

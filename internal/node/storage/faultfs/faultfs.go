@@ -26,6 +26,7 @@ type FS struct {
 	syncDelay atomic.Int64
 	failSyncs atomic.Bool
 	full      atomic.Bool
+	volume    atomic.Pointer[volume] // nil unless it is limited
 
 	mu     sync.Mutex
 	caches map[string]*cache // by path
@@ -44,8 +45,44 @@ func (f *FS) FailSyncs(on bool) { f.failSyncs.Store(on) }
 // Full makes every write, and every new file or folder, fail with ENOSPC.
 func (f *FS) Full(on bool) { f.full.Store(on) }
 
+// volume is a folder with room for only so many bytes.
+type volume struct {
+	dir    string
+	bytes  int64
+	filled bool // when it was last limited
+}
+
+func (v *volume) free() int64 {
+	free := v.bytes
+	filepath.Walk(v.dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			free -= info.Size()
+		}
+		return nil // A file that has gone takes no room.
+	})
+	return max(free, 0)
+}
+
+// Limit makes a real folder a volume of so many bytes. Writes fail if it was full at the last call. Zero ends the fault.
+func (f *FS) Limit(dir string, bytes int64) {
+	var v *volume
+	if bytes > 0 {
+		v = &volume{dir: dir, bytes: bytes}
+		v.filled = v.free() == 0
+	}
+	f.volume.Store(v)
+}
+
+// GetDiskUsage implements vfs.FS. It does not show Full, just as a real disk may not show that a quota is used up.
+func (f *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if v := f.volume.Load(); v != nil {
+		return vfs.DiskUsage{TotalBytes: uint64(v.bytes), AvailBytes: uint64(v.free())}, nil
+	}
+	return f.FS.GetDiskUsage(path)
+}
+
 func (f *FS) checkSpace(op, path string) error {
-	if f.full.Load() {
+	if v := f.volume.Load(); f.full.Load() || v != nil && v.filled {
 		return &fs.PathError{Op: op, Path: path, Err: syscall.ENOSPC}
 	}
 	return nil

@@ -1,0 +1,76 @@
+package status
+
+import "fmt"
+
+const mib = 1 << 20
+
+// Disk says, in bytes, how a replica's data fits its volume. The zero value stands for one that is unknown.
+// docs/snapshots.md explains the sums.
+type Disk struct {
+	Total int64 `json:"total_bytes"`
+	// Free includes snapshots that are unfinished or replaced, since those give way to the log.
+	Free     int64 `json:"free_bytes"`
+	Snapshot int64 `json:"snapshot_bytes"`
+	Log      int64 `json:"log_bytes"`
+	// Reserve is set aside, so that the replica can start when the volume is full.
+	Reserve int64 `json:"reserve_bytes"`
+	// State is the size of the records and receipts, and Growth how much of that is newer than the snapshot.
+	State  int64 `json:"state_bytes"`
+	Growth int64 `json:"growth_bytes"`
+}
+
+// The percentages of its room from which a replica raises an alarm, and from which new records are refused.
+const diskAlarm, diskFull = 75, 90
+
+// Slack is what the log's files take beyond its batches. It is also what a start may need, and so the size of the reserve.
+func (d Disk) Slack() int64 { return min(32*mib, d.Total/5) }
+
+// Floor is the free space that a snapshot leaves to the log, and that a replica waits for after its disk was full.
+func (d Disk) Floor() int64 { return d.Slack() * 3 / 4 }
+
+// Room is all that the replica can use: what it holds, and what is free.
+func (d Disk) Room() int64 { return d.Free + d.Snapshot + d.Log + d.Reserve }
+
+// Stretch is the least log that should fit between two snapshots, and again while one is written.
+func (d Disk) Stretch() int64 { return min(d.Room()/10, gib) }
+
+// NextSnapshot is its size, if nothing that is new can be compressed.
+func (d Disk) NextSnapshot() int64 { return d.Snapshot + d.Growth }
+
+// Needed is the room with which the replica can go on for ever, if the state does not grow.
+func (d Disk) Needed() int64 { return 2 * (d.NextSnapshot() + d.Stretch() + d.Slack()) }
+
+// Percent says how much of its room the replica needs.
+func (d Disk) Percent() int64 { return 100 * d.Needed() / max(d.Room(), 1) }
+
+// LogFits returns how long the log may be when a snapshot begins.
+func (d Disk) LogFits() int64 { return max(d.Room()-d.Needed()+d.Stretch(), 0) }
+
+// ForNewRecords returns by how much the state may grow until new records are refused. It may be negative.
+func (d Disk) ForNewRecords() int64 { return (d.Room()*diskFull/100 - d.Needed()) / 2 }
+
+// ForGrowth returns by how much it may grow at all, which leaves the log only one stretch.
+func (d Disk) ForGrowth() int64 { return (d.Room() - d.Needed() + d.Stretch()) / 2 }
+
+// Outgrown reports whether the next snapshot would not fit even beside an empty log. Refusing growth no longer helps then.
+func (d Disk) Outgrown() bool { return d.Needed()-2*d.Stretch() > d.Room() }
+
+// Exhausted reports whether the log is about to take the last of the room.
+func (d Disk) Exhausted() bool { return d.Free < max(d.Slack()/2, d.Stretch()/4) }
+
+// Tight reports whether the state could fill the disk within seconds.
+func (d Disk) Tight() bool { return d.Total > 0 && d.ForNewRecords() < 256*mib }
+
+// Alarm is empty while there is room.
+func (d Disk) Alarm() string {
+	nearlyFull := d.Free < min(d.Total/20, 512*mib)
+	if d.Percent() < diskAlarm && !nearlyFull {
+		return ""
+	}
+	consequence := fmt.Sprintf("New records are refused from %d%%", diskFull)
+	if d.Outgrown() {
+		consequence = "Its next snapshot may not fit, and the log would then fill the rest"
+	}
+	return fmt.Sprintf("its disk is short of room: two snapshots and the log need %d MiB, which is %d%% of the %d MiB that it can use, and %d MiB are free. "+
+		"%s. Enlarge the volume, or remove other files from it", d.Needed()/mib, d.Percent(), d.Room()/mib, d.Free/mib, consequence)
+}

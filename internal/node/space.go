@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+const (
+	// The disk is measured before anything that writes at fastestFill could have filled it, within these bounds.
+	fastestFill            = 1 << 30 // bytes a second
+	oftenest, mostSeldomly = 50 * time.Millisecond, 2 * time.Second
+	// roomEvery is the time between two looks at a disk that was full.
+	roomEvery = time.Second
+)
+
+// watchDisk keeps the replica told of its room. If the log fails for want of that, it has the node restarted once there is some.
+// A restart trusts no write that failed: it reads the log afresh, saves its end in new files, and consults the witness.
+func (n *Node) watchDisk(ctx context.Context, last status.Disk) {
+	for wait := oftenest; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		space := n.disk.Space()
+		// A file that is being removed may be neither listed nor free yet, so a loss of room must show twice.
+		doubtful := space.Room() < last.Room()-last.Stretch()/8
+		if last, wait = space, oftenest; doubtful {
+			continue
+		}
+		n.events.put(func() { n.replica.NoteSpace(space) })
+		switch {
+		case !errors.Is(n.disk.Failure(), consensus.ErrFull):
+			n.disk.KeepReserve(space)
+			wait = min(max(time.Duration(space.Free/(fastestFill/1000))*time.Millisecond, oftenest), mostSeldomly)
+		case n.world.Elapsed() > roomEvery && n.disk.HasRoomAgain():
+			n.log.Warn("the disk has room again, so the replica starts afresh from what that holds")
+			n.restartAfter(func() error { return nil })()
+			return
+		default:
+			wait = roomEvery
+		}
+	}
+}
+
+// NeedsRestart reports whether the log has failed in a way that only a new start can mend.
+func (n *Node) NeedsRestart() bool {
+	failure := n.replica.LogFailure()
+	return failure != nil && !errors.Is(failure, consensus.ErrFull)
+}

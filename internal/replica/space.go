@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
+)
+
+// A disk must hold two snapshots and some log. As it runs short, the replica raises an alarm and keeps less log. Then the leader
+// puts a ceiling on the state. If the log is about to fill the disks all the same, calls are refused. See journal/full-disks.md.
+
+// ceilingTicks is the least time between two changes of the ceiling.
+const ceilingTicks = 50
+
+// NoteSpace takes a measurement of the disk.
+func (r *Replica) NoteSpace(space status.Disk) {
+	r.keeper.NoteSpace(space)
+	r.warn(&r.shortOfDisk, "short of disk", r.diskAlarm())
+}
+
+// tightDisk is what a voter reports of its disk: nothing, while that has plenty of room.
+func (r *Replica) tightDisk() status.Disk {
+	if space := r.keeper.Space(); space.Tight() && r.keeper.Live() {
+		return space
+	}
+	return status.Disk{}
+}
+
+// voterDisk is one that is tight, or else zero.
+type voterDisk struct {
+	status.Disk
+	voter int
+}
+
+// limitingDisk chooses, among the tight disks, the one that the cluster must go by. It passes over as many as the cluster
+// can do without, if no refusal could save them. So another program that fills a minority's disks holds up no caller.
+func limitingDisk(tight []voterDisk, dispensable int) voterDisk {
+	slices.SortStableFunc(tight, func(a, b voterDisk) int { return cmp.Compare(a.State+a.ForGrowth(), b.State+b.ForGrowth()) })
+	for i, d := range tight {
+		if i >= dispensable || !d.Outgrown() {
+			return d
+		}
+	}
+	return voterDisk{}
+}
+
+func (r *voting) watchDisks() {
+	var tight []voterDisk
+	present, exhausted := 0, 0
+	consider := func(voter int, d status.Disk) {
+		if present++; d.Total > 0 {
+			tight = append(tight, voterDisk{d, voter})
+		}
+		if d.Exhausted() {
+			exhausted++
+		}
+	}
+	if r.roster.VotesHere() {
+		consider(r.Self, r.tightDisk())
+	}
+	for voter, p := range r.roster.InReach() {
+		consider(voter, p.Report.Disk)
+	}
+	dispensable := max(present-r.roster.Majority(), 0)
+	r.advice.SetDisksFull(exhausted > dispensable)
+	if r.raft.Leads() && r.serving() && r.loop.Ticks() >= r.ceilingAt {
+		r.moveCeiling(limitingDisk(tight, dispensable))
+	}
+}
+
+func (r *voting) moveCeiling(d voterDisk) {
+	shown := r.applier.Shown()
+	var wanted machine.Ceiling
+	if d.Total > 0 {
+		wanted = ceilingFor(d.Disk, int64(shown.Usage.Size()), r.quotas())
+	}
+	if !release.DiskCeiling.At(shown.Catalog.Level) || near(shown.Catalog.Ceiling, wanted, d.Stretch()/16) {
+		return
+	}
+	if shown.Catalog.Ceiling == (machine.Ceiling{}) {
+		r.Log.Info("putting a ceiling on the state, so that it fits a voter's disk", "voter", r.roster.Name(d.voter), "record_bytes", wanted.NewRecords)
+	}
+	r.ceilingAt = r.loop.Ticks() + ceilingTicks
+	r.intake.Admit((&machine.Command{Kind: machine.SetCeiling, Ceiling: wanted}).Append(nil), func(machine.Receipt, error) {})
+}
+
+// ceilingFor shares out the room on a disk, for a state of some size. Each quota may take half of what is left, and
+// so the shares shrink as any is used. On a disk that is outgrown, refusing charges would gain nothing.
+func ceilingFor(d status.Disk, size int64, quotas []status.Quota) machine.Ceiling {
+	records, receipts, long := status.Each(quotas)
+	unseen := size - d.State // that voter may be behind
+	c := machine.Ceiling{NewRecords: max(records.Used+d.ForNewRecords()-unseen, 1)}
+	if d.Outgrown() {
+		return c
+	}
+	share := max(d.ForGrowth()-unseen, 0) / 2
+	c.Records = max(records.Used+share, c.NewRecords)
+	c.Receipts = max(receipts.Used+share, d.Stretch()/4) // or a quiet spell would leave no room for any
+	c.LongReceipts = max(long.Used+share, 1)
+	return c
+}
+
+// near reports whether two ceilings bound the same things, and differ by no more than some bytes.
+func near(a, b machine.Ceiling, within int64) bool {
+	for i, part := range a.Parts() {
+		low, high := min(*part, *b.Parts()[i]), max(*part, *b.Parts()[i])
+		if high-low > within || low == 0 && high != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// diskAlarm adds to the disk's own what follows for the cluster.
+func (r *Replica) diskAlarm() string {
+	alarm := r.keeper.Space().Alarm()
+	if alarm != "" && r.advice.DisksFull() {
+		return alarm + ". Until then all calls are refused"
+	}
+	if alarm != "" && !release.DiskCeiling.At(r.level) {
+		alarm += fmt.Sprintf(". Below format level %d only a quota refuses records, so lower that with `rulebook quotas`", release.DiskCeiling)
+	}
+	return alarm
+}
+
+// ceilingAlarm is raised by every replica, whatever its own disk is like.
+func (r *Replica) ceilingAlarm() string {
+	records, _, _ := status.Each(r.quotas())
+	if c := r.Catalog(); c != nil && c.Ceiling.NewRecords > 0 && records.Used >= c.Ceiling.NewRecords*99/100 {
+		return "new records are refused, and a migration that adds bytes pauses, until every voter that is short of disk has more"
+	}
+	return ""
+}
+
+// warning logs an alarm as it begins, and then once a minute.
+type warning struct{ quietUntil int }
+
+func (r *Replica) warn(w *warning, what, alarm string) {
+	const minuteTicks = 6000
+	if ticks := r.loop.Ticks(); alarm != "" && ticks >= w.quietUntil {
+		w.quietUntil = ticks + minuteTicks
+		r.Log.Warn(what, "why", alarm)
+	}
+}

@@ -1,0 +1,48 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/members"
+)
+
+// trimmedLog only notes where it begins.
+type trimmedLog struct {
+	Log
+	base uint64
+}
+
+func (l *trimmedLog) Base() uint64      { return l.base }
+func (l *trimmedLog) Trim(index uint64) { l.base = index }
+
+func TestALogThatDoesNotFitIsShedAndThenAsksForASnapshot(t *testing.T) {
+	const mib, batches, snapshot = 1 << 20, 300, 200
+	log := new(trimmedLog)
+	k := &Keeper{cfg: Config{Log: log, Roster: members.NewRoster(nil, cluster.File{}, 0, 1), Sizes: Sizes{LogKept: mib}}}
+	k.Trimmer = &Trimmer{cfg: &k.cfg, keeper: k}
+	k.Snapshots = &Snapshots{keeper: k, backlog: backlog{age: time.Second}}
+	k.Snapshots.onDisk.Index = snapshot
+	k.Trimmer.Inherit(0, 0)
+	data := make([]byte, mib-entryBytes)
+	for i := range uint64(batches) {
+		k.Trimmer.Saving([]consensus.Write{{Entries: []*raftpb.Entry{{Index: new(i + 1), Data: data}}}})
+	}
+	for _, c := range []struct {
+		file    int64 // the snapshot's, in MiB
+		base    uint64
+		pressed bool
+	}{{100, 0, false}, {343, 150, false}, {400, snapshot, true}, {450, snapshot, false}} {
+		held := int64(batches - c.base)
+		k.NoteSpace(status.Disk{Total: 1000 * mib, Snapshot: c.file * mib, Log: held * mib, Free: (1000 - c.file - held) * mib})
+		k.Trimmer.shed()
+		if log.base != c.base || k.Snapshots.pressed() != c.pressed {
+			t.Errorf("beside a snapshot of %d MiB, the log begins after %d, and asks for another: %v", c.file, log.base, k.Snapshots.pressed())
+		}
+	}
+}
