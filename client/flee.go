@@ -54,7 +54,7 @@ func (c *Client) heedPulse(l *link, pulse *api.Pulse) {
 	}
 	switch {
 	case l != c.current:
-		if s.fleeing && pulse.InMajority {
+		if s.fleeing && pulse.InMajority && !c.learners.avoids(l.replica) {
 			c.moveTo(l)
 		}
 	case !pulse.CutOff:

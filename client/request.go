@@ -77,6 +77,7 @@ func (c *Client) try(ctx context.Context, l *link, r request) *Error {
 	}
 	err := c.explain(ctx, l, failure)
 	if err.unserved() && ctx.Err() == nil {
+		c.learners.note(l.replica, err)
 		c.turnedAway(l, new(*err))
 	}
 	return err

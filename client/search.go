@@ -56,7 +56,7 @@ func (c *Client) startSearch() {
 	} else if len(c.links) > 1 {
 		s.dialAt = s.began.Add(blindPatience)
 	}
-	go c.race(s, candidates, headStart, gap)
+	go c.race(s, toBack(candidates, c.learners.avoids), headStart, gap)
 }
 
 // turnedAway holds all commands until a search has ended, if it is the current replica that broke or refused.
@@ -144,7 +144,10 @@ func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 func (c *Client) untilAllowed(s *search, replica Replica) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.links[replica.Name] != nil {
+	if c.learners.avoids(replica) {
+		return time.Until(s.began.Add(courtFor)) // it may have been promoted since
+	}
+	if c.links[replica.Name] != nil || c.current != nil && c.learners.avoids(c.current.replica) {
 		return 0
 	}
 	return time.Until(s.dialAt)

@@ -39,24 +39,40 @@ func (c *Client) Status(ctx context.Context, name string) (Status, error) {
 
 func (c *Client) firstStatus(ctx context.Context) (Status, error) {
 	type result struct {
-		own Status
-		err error
+		from Replica
+		own  Status
+		err  error
 	}
 	replicas := c.Replicas()
 	results := make(chan result, len(replicas))
 	for _, r := range replicas {
 		go func() {
 			own, err := c.Status(ctx, r.Name)
-			results <- result{own, err}
+			results <- result{r, own, err}
 		}()
 	}
 	var last result
 	for range replicas {
 		if last = <-results; last.err == nil || forbidden(last.err) {
+			c.beginWith(last.from)
 			break
 		}
 	}
 	return last.own, last.err
+}
+
+// beginWith spares a client that has yet to choose a replica the wait for silent ones, unless it has a site to keep to.
+func (c *Client) beginWith(alive Replica) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current != nil || c.config.Site != "" {
+		return
+	}
+	c.preferred = toBack(c.preferred, func(r Replica) bool { return r.Site != alive.Site })
+	c.preferred = toBack(c.preferred, func(r Replica) bool { return r != alive })
+	if c.search != nil {
+		go c.court(c.search, []Replica{alive}, nil)
+	}
 }
 
 // forbidden reports whether err is about the credentials, so that every replica would say the same.

@@ -56,7 +56,11 @@ func (c *Client) sign(ctx context.Context, rpc api.RulebookClient, change voters
 // It takes none from an observer, whose key could otherwise turn the client away from the voters for good.
 func (c *Client) follow(from Replica, text string) {
 	var list voters.List
-	if c.config.Pinned || from.Observer || json.Unmarshal([]byte(text), &list) != nil || !c.isNews(list) {
+	if from.Observer || json.Unmarshal([]byte(text), &list) != nil {
+		return
+	}
+	c.learners.members = list.Members
+	if c.config.Pinned || !c.isNews(list) {
 		return
 	}
 	c.revision = list.Revision

@@ -100,6 +100,10 @@ func (c *archiveCommand) retire(ctx context.Context, out *output, place string) 
 	}
 	forgot, failures := []string{}, error(nil)
 	for _, m := range members {
+		if m.silent {
+			failures = errors.Join(failures, fmt.Errorf("%s: %s", m.Name, m.Error))
+			continue
+		}
 		config.Replicas = []client.Replica{{Name: m.Name, Site: m.Site, Address: m.Address, Observer: m.observer}}
 		one, err := client.New(config)
 		if err != nil {

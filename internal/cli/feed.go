@@ -55,10 +55,16 @@ func (f *feedFlags) reader(ctx context.Context, out *output) (*client.Client, er
 	}
 	config.Site = f.Site
 	c, err := client.New(config)
-	if err == nil && len(f.Method)+len(f.Event) > 0 {
+	if err != nil {
+		return nil, err
+	}
+	if f.Site == "" {
+		findAlive(ctx, c)
+	}
+	if len(f.Method)+len(f.Event) > 0 {
 		f.checkNames(ctx, c, out)
 	}
-	return c, err
+	return c, nil
 }
 
 // checkNames only warns, since an earlier or a later version may have such a method or event.

@@ -60,6 +60,9 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
+	if c.Raise != 0 {
+		needEveryone(ctx)
+	}
 	if members, err = c.withAllObservers(ctx, config, members); err != nil {
 		return err
 	}

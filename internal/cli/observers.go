@@ -60,19 +60,22 @@ func (t *target) withFollowers(ctx context.Context, config client.Config, member
 
 // withLearners adds those that the members list, to the configuration too.
 func withLearners(ctx context.Context, config client.Config, members roster) (client.Config, roster, error) {
+	learners := config
+	learners.Replicas = nil
 	for _, v := range members.latestVoters().Members {
 		if v.Stage == voters.Learner && !slices.Contains(members.names(), v.Name) {
-			one := config
-			one.Replicas = []client.Replica{{Name: v.Name, Site: v.Site, Address: v.Client}}
-			found, err := poll(ctx, one)
-			if err != nil {
-				return config, nil, err
-			}
-			found[0].learner = true
-			config.Replicas, members = slices.Concat(config.Replicas, one.Replicas), append(members, found...)
+			learners.Replicas = append(learners.Replicas, client.Replica{Name: v.Name, Site: v.Site, Address: v.Client})
 		}
 	}
-	return config, members, nil
+	if len(learners.Replicas) == 0 {
+		return config, members, nil
+	}
+	found, err := poll(ctx, learners)
+	for i := range found {
+		found[i].learner = true
+	}
+	config.Replicas = slices.Concat(config.Replicas, learners.Replicas)
+	return config, append(members, found...), err
 }
 
 // showLearners lists them apart from the voters.

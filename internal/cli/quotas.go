@@ -107,6 +107,7 @@ func (c *quotasCommand) allMembers(ctx context.Context) (roster, error) {
 	if err != nil {
 		return nil, err
 	}
+	needEveryone(ctx)
 	return c.withAllObservers(ctx, config, voters)
 }
 

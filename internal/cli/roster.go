@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
@@ -21,6 +19,7 @@ type member struct {
 	Error    string         `json:"error,omitempty"`
 	observer bool
 	learner  bool
+	silent   bool
 }
 
 func (m member) is(state status.State) bool { return m.Status != nil && m.Status.State == state }
@@ -35,33 +34,6 @@ func (m member) trouble() string {
 
 // roster is every replica of a cluster.
 type roster []member
-
-// poll uses a new client, so that no replica's earlier absence delays the dialling.
-func poll(ctx context.Context, config client.Config) (roster, error) {
-	c, err := client.New(config)
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, statusWithin)
-	defer cancel()
-	members := make(roster, len(config.Replicas))
-	var all sync.WaitGroup
-	for i, r := range config.Replicas {
-		all.Go(func() {
-			members[i] = member{Name: r.Name, Site: r.Site, Address: r.Address, observer: r.Observer}
-			if own, err := c.Status(ctx, r.Name); err != nil {
-				members[i].Error = err.Error()
-			} else if own.Brief { // its zeros are no facts
-				members[i].Error = own.Reason + ". So this command needs an operator's credentials, or a monitor's if it only reads"
-			} else {
-				members[i].Status = &own
-			}
-		})
-	}
-	all.Wait()
-	return members, nil
-}
 
 func (r roster) where(keep func(member) bool) roster {
 	return slices.DeleteFunc(slices.Clone(r), func(m member) bool { return !keep(m) })

@@ -19,9 +19,7 @@ import (
 )
 
 const (
-	// statusWithin is how long a replica has to say how it is, while others do.
-	statusWithin = 3 * time.Second
-	pollEvery    = 100 * time.Millisecond
+	pollEvery = 100 * time.Millisecond
 
 	credentialsVariable = "RULEBOOK_CREDENTIALS"
 )
@@ -111,6 +109,13 @@ func (t *target) reach(ctx context.Context) (*client.Client, client.Status, erro
 		return nil, own, absent
 	}
 	return c, own, err
+}
+
+// findAlive has a new client begin with a replica that answers. If there is none, its first request will say so.
+func findAlive(ctx context.Context, c *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, statusWithin)
+	defer cancel()
+	c.Status(ctx, "")
 }
 
 // do makes one call. Like connect, it fails at once if no replica is there. But it finds that out

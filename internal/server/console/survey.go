@@ -19,6 +19,7 @@ import (
 
 const (
 	surveyWithin   = 2 * time.Second
+	unheardWithin  = 500 * time.Millisecond // for a member that a serving voter does not hear
 	mostReplicas   = 1000
 	mostVitalBytes = 1 << 20
 )
@@ -43,6 +44,8 @@ type Member struct {
 	Voter   bool           `json:"voter"`
 	Status  *status.Status `json:"status"`
 	Error   string         `json:"error,omitempty"`
+
+	unheard bool
 }
 
 // Second sums up one second's calls, at all the replicas that answered.
@@ -115,11 +118,12 @@ func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
 }
 
 func neighbours(s *status.Status) (members []Member) {
+	wouldHear := s.Votes() && s.State == status.Serving
 	for _, p := range s.Peers {
-		members = append(members, Member{Name: p.Name, Site: p.Site, Address: p.Address, Voter: true})
+		members = append(members, Member{Name: p.Name, Site: p.Site, Address: p.Address, Voter: true, unheard: wouldHear && !p.Reachable})
 	}
 	for _, p := range s.Learners {
-		members = append(members, Member{Name: p.Name, Site: p.Site, Address: p.Address})
+		members = append(members, Member{Name: p.Name, Site: p.Site, Address: p.Address, unheard: wouldHear && !p.Reachable})
 	}
 	for _, c := range s.Feeds {
 		members = append(members, Member{Name: c.Name, Site: c.Site, Address: c.Address})
@@ -128,6 +132,11 @@ func neighbours(s *status.Status) (members []Member) {
 }
 
 func (s *Surveyor) ask(ctx context.Context, m Member, last int64) (*Vitals, error) {
+	if m.unheard {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, unheardWithin)
+		defer cancel()
+	}
 	vitals := new(Vitals)
 	err := s.get(ctx, m.Address, fmt.Sprint("/v1/vitals?seconds=", last), mostVitalBytes, vitals)
 	if err == nil && vitals.Status.Name != m.Name {
