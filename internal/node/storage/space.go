@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // Opening a log rewrites its end, so a start needs room. The reserve is a file that holds that room, and no data.
@@ -17,6 +18,13 @@ var errNoRoom = fmt.Errorf("the rest of the disk is left to the log: %w", syscal
 
 // isFull reports whether an error says only that the disk had no room.
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+func asFull(err error) error {
+	if errors.Is(err, consensus.ErrFull) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", consensus.ErrFull, err)
+}
 
 // volume returns the size and the free space of the folder's volume, or zeros if that does not say.
 func (f folder) volume() status.Disk {

@@ -56,7 +56,7 @@ func (v *volume) free() int64 {
 	free := v.bytes
 	filepath.Walk(v.dir, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil && !info.IsDir() {
-			free -= info.Size()
+			free -= max(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*512)
 		}
 		return nil // A file that has gone takes no room.
 	})
