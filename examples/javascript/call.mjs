@@ -1,23 +1,32 @@
 // Calls a method over HTTP/2, exactly once, whichever replicas are up. No integer is rounded either way.
 //
 //     node call.mjs prod/caller topup '{"account": "alice", "amount": "9007199254740993"}'
+//
+// For a cluster of `rulebook dev`, the folder is .rulebook.
 
 import { randomUUID } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { connect } from "node:http2";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
+// In milliseconds. The key is kept for five minutes, so one minute of resending is safe.
+const HEAD_START = 250;
+const ONE_TRY = 5000;
+const PATIENCE = 60_000;
+
 const [folder, method, args = "{}"] = process.argv.slice(2);
 const read = (name) => readFileSync(`${folder}/${name}`);
-const credentials = { ca: read("ca.pem"), cert: read("cert.pem"), key: read("key.pem") };
+const secure = existsSync(`${folder}/ca.pem`);
+const credentials = secure ? { ca: read("ca.pem"), cert: read("cert.pem"), key: read("key.pem") } : {};
 const { replicas } = JSON.parse(read("cluster.json"));
 
-async function post(address, key, body) {
-  const session = connect(`https://${address}`, credentials).on("error", () => {}); // The request hears of it too.
+async function post(address, key, body, signal) {
+  const session = connect(`${secure ? "https" : "http"}://${address}`, { ...credentials, signal });
+  session.on("error", () => {}); // The request hears of it too.
   try {
     const headers = { ":method": "POST", ":path": `/v1/call/${method}?integers=strings`, "idempotency-key": key };
-    return JSON.parse(await text(session.request(headers, { signal: AbortSignal.timeout(5000) }).end(body)));
+    return JSON.parse(await text(session.request(headers, { signal: AbortSignal.timeout(ONE_TRY) }).end(body)));
   } catch (error) {
     return { code: "unreachable", message: error.message, retryable: true };
   } finally {
@@ -25,17 +34,32 @@ async function post(address, key, body) {
   }
 }
 
-// The key is kept for five minutes, so one minute of resending is safe.
+// A replica that is late may only be slow. So its try goes on while the next begins, and the first answer counts.
 async function call(body) {
   const key = randomUUID();
-  for (let tries = 0, giveUp = Date.now() + 60_000; ; tries++) {
-    const answer = await post(replicas[tries % replicas.length].client, key, body);
-    if (answer.outcome) return answer;
-    if (!answer.retryable || Date.now() > giveUp) throw new Error(`${answer.code}: ${answer.message}`);
-    await sleep(Math.min(50 * tries, 1000));
+  const tries = [];
+  let latest = { code: "timeout", message: "no replica answered" };
+  let settle;
+  const settled = new Promise((resolve) => (settle = resolve));
+  try {
+    for (const giveUp = Date.now() + PATIENCE; Date.now() < giveUp; ) {
+      const attempt = new AbortController();
+      post(replicas[tries.length % replicas.length].client, key, body, attempt.signal).then((answer) => {
+        latest = answer;
+        if (!answer.retryable) settle(answer);
+      });
+      tries.push(attempt);
+      const wait = tries.length < replicas.length ? HEAD_START : 4 * HEAD_START; // More tries would not help a slow cluster.
+      const answer = await Promise.race([settled, sleep(wait, null, { signal: attempt.signal })]);
+      if (answer) return answer;
+    }
+    return latest;
+  } finally {
+    tries.forEach((attempt) => attempt.abort());
   }
 }
 
 // 64-bit integers travel as strings. BigInt(answer.reply.balance) reads one, and String(amount) writes one.
-const { outcome, index, reply } = await call(args);
+const { outcome, index, reply, code, message } = await call(args);
+if (!outcome) throw new Error(`${code}: ${message}`);
 console.log(`${outcome} at index ${index}: ${JSON.stringify(reply)}`);

@@ -7,41 +7,69 @@ On Debian it needs python3-grpcio, python3-protobuf, protobuf-compiler and proto
     python3 call.py prod/caller topup '{"account": "alice", "amount": 5000000}'
 """
 
-import itertools
 import json
 import os
 import pathlib
+import queue
 import sys
 import time
+from typing import Any
 
 import grpc
-from rulebook_pb2 import Command, Outcome, PingRequest
+from rulebook_pb2 import Answer, Command, Outcome, PingRequest
 from rulebook_pb2_grpc import RulebookStub
 
 RETRYABLE = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED)
-PATIENCE = 60  # seconds
+HEAD_START, ONE_TRY, PATIENCE = 0.25, 5, 60  # seconds
 
 
-def connect(folder):
-    """Returns a stub for each replica in a credentials folder."""
+def connect(folder: pathlib.Path) -> list[RulebookStub]:
+    """Returns a stub for each replica in a credentials folder, or in that of `rulebook dev`."""
+    addresses = [r["client"] for r in json.loads((folder / "cluster.json").read_text())["replicas"]]
+    if not (folder / "ca.pem").exists():
+        return [RulebookStub(grpc.insecure_channel(address)) for address in addresses]
     pems = [(folder / name).read_bytes() for name in ("ca.pem", "key.pem", "cert.pem")]
-    replicas = json.loads((folder / "cluster.json").read_text())["replicas"]
-    return [RulebookStub(grpc.secure_channel(r["client"], grpc.ssl_channel_credentials(*pems))) for r in replicas]
+    return [RulebookStub(grpc.secure_channel(address, grpc.ssl_channel_credentials(*pems))) for address in addresses]
 
 
-def call(replicas, method, arguments):
-    """Every attempt has the same id and deadline, so a later one gets the answer of an earlier."""
-    command = Command(method=method, json=arguments, id=os.urandom(16))
+def first_answer(replicas: list[RulebookStub], method: str, request: object) -> Any:
+    """Asks one replica after another, and moves the one that answers to the front.
+
+    A replica that is late may only be slow, so its try goes on while the next begins.
+    """
+    ended: queue.Queue[grpc.Future] = queue.Queue()
+    tries: dict[grpc.Future, RulebookStub] = {}
+    latest = "no replica answered"
+
+    def note(attempt: grpc.Future) -> None:
+        nonlocal latest
+        if attempt.code() in RETRYABLE:
+            latest = attempt.details()
+        else:
+            ended.put(attempt)
+
     give_up = time.monotonic() + PATIENCE
-    for replica in itertools.cycle(replicas):
-        try:
-            if not command.deadline:  # It is in the cluster's time, not this machine's.
-                command.deadline = replica.Ping(PingRequest(), timeout=1).time + PATIENCE * 10**9
-            return replica.Call(command, timeout=1)
-        except grpc.RpcError as error:
-            if error.code() not in RETRYABLE or time.monotonic() > give_up:
-                raise
-            time.sleep(0.05)
+    while time.monotonic() < give_up:
+        replica = replicas[len(tries) % len(replicas)]
+        attempt = getattr(replica, method).future(request, timeout=ONE_TRY)
+        tries[attempt] = replica
+        attempt.add_done_callback(note)
+        try:  # More tries would not help a slow cluster.
+            first = ended.get(timeout=HEAD_START if len(tries) < len(replicas) else 4 * HEAD_START)
+        except queue.Empty:
+            continue
+        for attempt in tries:
+            attempt.cancel()
+        replicas.sort(key=lambda replica: replica is not tries[first])
+        return first.result()
+    raise TimeoutError(latest)
+
+
+def call(replicas: list[RulebookStub], method: str, arguments: str) -> Answer:
+    """Every attempt has the same id and deadline, so a later one gets the answer of an earlier."""
+    now = first_answer(replicas, "Ping", PingRequest()).time  # A deadline is in the cluster's time, not this machine's.
+    command = Command(method=method, json=arguments, id=os.urandom(16), deadline=now + PATIENCE * 10**9)
+    return first_answer(replicas, "Call", command)
 
 
 if __name__ == "__main__":
@@ -50,6 +78,8 @@ if __name__ == "__main__":
         answer = call(connect(pathlib.Path(folder)), method, arguments)
     except grpc.RpcError as error:
         sys.exit(error.details())
+    except TimeoutError as error:
+        sys.exit(str(error))
     outcome = Outcome.Name(answer.outcome).removeprefix("OUTCOME_").lower()
     reason = f" ({answer.reason})" if answer.reason else ""
     print(f"{outcome}{reason} at index {answer.index}, under version {answer.version}: {answer.json}")
