@@ -95,3 +95,22 @@ func (m Machine) Shortage(quotas []Quota) (alarm string, full bool) {
 	return fmt.Sprintf("the state needs %d%% of the %d MiB of memory that voter %s has, %s. Give it more, or set quotas that fit it with `rulebook quotas`",
 		percent, m.Memory>>20, m.Voter, consequence), full
 }
+
+// MemoryUse says how full a replica's machine is, or a control group that it is in. The zero value stands for one that is unknown.
+type MemoryUse struct {
+	Of    string `json:"of"`
+	Used  int64  `json:"used_bytes"` // by all its processes, without the cache
+	Limit int64  `json:"limit_bytes"`
+}
+
+// Percent says how full it is.
+func (u MemoryUse) Percent() int64 { return 100 * u.Used / max(u.Limit, 1) }
+
+// Alarm is empty while there is room.
+func (u MemoryUse) Alarm() string {
+	if u.Percent() < nearlyFull {
+		return ""
+	}
+	return fmt.Sprintf("it is short of memory: %s uses %d of its %d MiB, and the system will kill or stall the replica when the rest is gone. "+
+		"Give it more, move other programs away, or set smaller quotas with `rulebook quotas`", u.Of, u.Used/mib, u.Limit/mib)
+}

@@ -89,14 +89,15 @@ type Status struct {
 	Digest    Digest     `json:"digest"` // empty until it has released something in History
 	Migration *Migration `json:"migration"`
 	// Layouts counts this replica's records by layout.
-	Layouts  map[uint32]uint64 `json:"layouts"`
-	Bytes    uint64            `json:"bytes"`
-	Busy     float64           `json:"busy"` // the share of its time that it spends executing
-	Receipts uint64            `json:"receipts"`
-	Quotas   []Quota           `json:"quotas"`
-	Memory   int64             `json:"memory_bytes"` // of its machine, or 0 if that is unknown
-	Disk     Disk              `json:"disk,omitzero"`
-	Snapshot *Snapshot         `json:"snapshot"`
+	Layouts   map[uint32]uint64 `json:"layouts"`
+	Bytes     uint64            `json:"bytes"`
+	Busy      float64           `json:"busy"` // the share of its time that it spends executing
+	Receipts  uint64            `json:"receipts"`
+	Quotas    []Quota           `json:"quotas"`
+	Memory    int64             `json:"memory_bytes"` // of its machine, or 0 if that is unknown
+	MemoryUse MemoryUse         `json:"memory_use,omitzero"`
+	Disk      Disk              `json:"disk,omitzero"`
+	Snapshot  *Snapshot         `json:"snapshot"`
 
 	// Probation is the active version's, while it runs or if it has failed.
 	Probation *protocol.Probation `json:"probation"`

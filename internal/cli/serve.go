@@ -88,7 +88,7 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 		debug.SetGCPercent(300)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(max(status.HeapOf(size.Memory()), 512<<20)) // the rest is the state's
+		debug.SetMemoryLimit(max(status.HeapOf(size.Memory()), min(512<<20, size.Memory()/2))) // the rest is the state's
 	}
 	config.Log = config.Log.With("replica", config.Who().Name)
 	for {

@@ -52,8 +52,9 @@ func (n *Node) bequeathFeed() {
 func feedBytes(cores int, memory int64) int {
 	const usualCores, memoryShare = 8, 64
 	usual := replica.DefaultSizes().Feed
+	most := int(memory / 8)
 	if cores == 1 {
-		return usual / 4
+		return min(usual/4, most)
 	}
-	return max(usual, min(usual*cores/usualCores, int(memory/memoryShare)))
+	return min(max(usual, min(usual*cores/usualCores, int(memory/memoryShare))), most)
 }

@@ -10,17 +10,34 @@ import (
 )
 
 const (
-	// The disk is measured before anything that writes at fastestFill could have filled it, within these bounds.
-	fastestFill            = 1 << 30 // bytes a second
-	oftenest, mostSeldomly = 50 * time.Millisecond, 2 * time.Second
+	// The disk and the memory are measured before they could have filled at fastestFill, within these bounds.
+	fastestFill             = 1 << 30 // bytes a second
+	shortestGap, longestGap = 50 * time.Millisecond, 2 * time.Second
 	// roomEvery is the time between two looks at a disk that was full.
 	roomEvery = time.Second
 )
 
+func untilFilled(free int64) time.Duration {
+	return min(max(time.Duration(free/(fastestFill/1000))*time.Millisecond, shortestGap), longestGap)
+}
+
+// watchMemory keeps the replica told of what is in use, so that it can say so before the system kills it.
+func (n *Node) watchMemory(ctx context.Context, measure func() status.MemoryUse) {
+	for {
+		use := measure()
+		n.events.put(func() { n.replica.NoteMemory(use) })
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(untilFilled((use.Limit - use.Used) / 4)):
+		}
+	}
+}
+
 // watchDisk keeps the replica told of its room. If the log fails for want of that, it has the node restarted once there is some.
 // A restart trusts no write that failed: it reads the log afresh, saves its end in new files, and consults the witness.
 func (n *Node) watchDisk(ctx context.Context, last status.Disk) {
-	for wait := oftenest; ; {
+	for wait := shortestGap; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -29,14 +46,14 @@ func (n *Node) watchDisk(ctx context.Context, last status.Disk) {
 		space := n.disk.Space()
 		// A file that is being removed may be neither listed nor free yet, so a loss of room must show twice.
 		doubtful := space.Room() < last.Room()-last.Stretch()/8
-		if last, wait = space, oftenest; doubtful {
+		if last, wait = space, shortestGap; doubtful {
 			continue
 		}
 		n.events.put(func() { n.replica.NoteSpace(space) })
 		switch {
 		case !errors.Is(n.disk.Failure(), consensus.ErrFull):
 			n.disk.KeepReserve(space)
-			wait = min(max(time.Duration(space.Free/(fastestFill/1000))*time.Millisecond, oftenest), mostSeldomly)
+			wait = untilFilled(space.Free)
 		case n.world.Elapsed() > roomEvery && n.disk.HasRoomAgain():
 			n.log.Warn("the disk has room again, so the replica starts afresh from what that holds")
 			n.restartAfter(func() error { return nil })()

@@ -47,6 +47,7 @@ func (r *voting) condition(v *govern.Vitals, grace int) {
 	v.Serving, v.Replaying = r.serving(), r.state() == status.Joining && r.keeper.Live() && r.lagging()
 	v.Halted = r.keeper.Phase() == state.Halted || r.keeper.Sourceless()
 	v.SlowDisk, v.Reach = r.syncs.slow(), r.roster.Voters()-len(r.roster.Silent())
+	v.NarrowLink = r.uplink.narrow(r.loop.Elapsed())
 	v.Unfit, v.Ending = "", ""
 	switch {
 	case r.leaving:
@@ -121,7 +122,11 @@ func (r *voting) govern() {
 		r.Log.Info("handing over the lead", "to", r.roster.Name(r.plan.Successor), "why", r.plan.Reason)
 		r.handOverAt = r.loop.Ticks() + handOverTicks + 2*r.saving
 		r.raft.HandOver(r.plan.Successor)
-		if r.contacts.Voter(r.plan.Successor).Site != r.who.Site { // within a site it gains nothing
+		narrow := c.Voters[0].NarrowLink
+		if narrow { // or it would give up, and fill the link again, before its queue had drained
+			r.raft.Insist(handOverTicks)
+		}
+		if narrow || r.contacts.Voter(r.plan.Successor).Site != r.who.Site { // where a round trip is short, it gains nothing
 			r.raft.Hasten(r.plan.Successor)
 		}
 	}

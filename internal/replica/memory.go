@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/govern"
@@ -39,10 +41,7 @@ func (r *voting) watchVoters() {
 	if r.roster.VotesHere() {
 		consider(r.Self, r.Memory)
 	}
-	var held int64
-	for _, q := range r.quotas() {
-		held += q.Used
-	}
+	held := r.held()
 	for voter, p := range r.roster.InReach() {
 		if p.Report.Memory >= held {
 			consider(voter, p.Report.Memory)
@@ -52,4 +51,34 @@ func (r *voting) watchVoters() {
 	if r.watchMemory(smallest) && r.raft.Leads() && r.serving() && r.loop.Ticks()%expiryTicks == 0 {
 		r.intake.Admit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {})
 	}
+}
+
+// NoteMemory takes a measurement of the memory that is really in use.
+func (r *Replica) NoteMemory(use status.MemoryUse) {
+	r.memoryUse = use
+	r.warn(&r.shortOfMemory, "short of memory", use.Alarm())
+	r.warn(&r.outgrowsMemory, "short of memory", r.advice.Memory().Alarm)
+}
+
+// memoryAlarms speak for the members that cannot: one that keeps being killed is hardly ever there to be asked.
+func (r *voting) memoryAlarms() (alarms []string) {
+	held := r.held()
+	for member, p := range r.roster.Everyone() {
+		switch name := r.roster.Name(member); {
+		case p.Report == nil:
+		case p.Report.Memory != 0 && p.Report.Memory < held:
+			alarms = append(alarms, fmt.Sprintf("%s is short of memory: it has %d MiB, and the state alone takes %d. Give it more", name, p.Report.Memory>>20, held>>20))
+		case p.Report.ShortOfMemory && !r.roster.Reachable(member):
+			alarms = append(alarms, fmt.Sprintf("%s was short of memory when it was last heard, and may have been killed for that. Its log says more", name))
+		}
+	}
+	return alarms
+}
+
+// held returns the bytes of the records and the receipts.
+func (r *Replica) held() (bytes int64) {
+	for _, q := range r.quotas() {
+		bytes += q.Used
+	}
+	return bytes
 }

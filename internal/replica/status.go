@@ -24,7 +24,7 @@ func (r *Replica) Status() status.Status {
 		Release: release.Version, Levels: release.Levels(), Level: r.level, Voters: r.File.Voters(), Withdrawn: r.broken,
 		Index: s.Command, Time: r.Now().UTC(),
 		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy, Memory: r.Memory,
-		Disk:  r.keeper.Space(),
+		Disk: r.keeper.Space(), MemoryUse: r.memoryUse,
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),
 	}
 	own.Overridden = len(history.Kept) > 0 || cluster.IsRestored(r.File.ID)
@@ -130,7 +130,7 @@ func scheduleOf(s *apply.Batch) *status.Schedule {
 
 func (r *Replica) alarms() []string {
 	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.recent.Alarm(), r.advice.Memory().Alarm, r.disownedAlarm(), r.unconfirmedAlarm(), r.dropped.alarmAt(r.loop.Elapsed())}
-	alarms = append(alarms, r.diskAlarm(), r.ceilingAlarm())
+	alarms = append(alarms, r.diskAlarm(), r.ceilingAlarm(), r.memoryUse.Alarm())
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}

@@ -2,13 +2,13 @@
 package size
 
 import (
+	"cmp"
 	"math"
 	"runtime"
 	"sync"
 	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/prometheus/procfs"
 )
 
 // cores is read before anything raises GOMAXPROCS.
@@ -35,19 +35,7 @@ const Unknown = math.MaxInt64
 // Memory returns the bytes that this process may use: its machine's, or fewer in a control group.
 func Memory() int64 { return memory() }
 
-var memory = sync.OnceValue(func() int64 { return min(machineMemory(), groupMemory()) })
-
-func machineMemory() int64 {
-	fs, err := procfs.NewDefaultFS()
-	if err != nil {
-		return Unknown
-	}
-	info, err := fs.Meminfo()
-	if err != nil || info.MemTotalBytes == nil {
-		return Unknown
-	}
-	return int64(*info.MemTotalBytes)
-}
+var memory = sync.OnceValue(func() int64 { return min(cmp.Or(machineUse().Limit, Unknown), groupMemory()) })
 
 // groupMemory is the limit of this process's control group, such as a container's or systemd's MemoryMax.
 func groupMemory() int64 {

@@ -60,7 +60,10 @@ type Report struct {
 
 	Choice *Choice `json:",omitempty"`
 
-	Disk status.Disk `json:",omitzero"` // only while it is tight
+	Disk          status.Disk `json:",omitzero"` // only while it is tight
+	ShortOfMemory bool        `json:",omitempty"`
+	// Queueing is how much longer than usual its packets take to reach a majority.
+	Queueing time.Duration `json:",omitempty"`
 
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration

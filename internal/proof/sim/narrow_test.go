@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+)
+
+// narrowLink leaves a voter's link a share of the width that it has needed for a second. Its packets then queue, without bound.
+func (w *world) narrowLink(voter int, share float64) {
+	var bytes float64
+	w.censor = func(p *replica.Packet) bool {
+		if p.From == voter {
+			bytes += float64(len(p.Marshal()))
+		}
+		return true
+	}
+	w.runFor(time.Second)
+	var freeAt time.Duration
+	w.censor = func(p *replica.Packet) bool {
+		if p.From != voter {
+			return true
+		}
+		queued := *p
+		freeAt = max(freeAt, w.now) + time.Duration(float64(len(p.Marshal()))/(bytes*share)*float64(time.Second))
+		w.after(freeAt-w.now+w.distance(p.From, p.To), func() { w.deliver(queued) })
+		return false
+	}
+}
+
+func TestALeaderOnANarrowLinkSaysSoAndHandsOverForGood(t *testing.T) {
+	t.Parallel()
+	for _, share := range []float64{0.35, 10.0 / 17, 0.85, 1.5} {
+		w := newWorld(rules(t), rand.New(rand.NewPCG(1, 1)), 7, tracer())
+		w.weather = fairWeather
+		err := w.play(replica.DefaultSizes(), func() {
+			w.call("open", args{Amount: accounts}, func() {})
+			w.runFor(3 * time.Second)
+			leader := w.machines[w.lastLeader]
+			door := w.machines[leader.voter%7+1]
+			w.every(10*time.Millisecond, func() {
+				call := w.newCall("balance", args{From: "1"})
+				for range 2000 { // which make it malformed, and so cheap to run
+					call.Args = append(call.Args, byte(w.upTo(256)))
+				}
+				door.boot.replica.Submit(call.Append(nil), func(machine.Receipt, error) {})
+			})
+			w.narrowLink(leader.voter, share)
+			moved := w.runUntil(2*time.Second, func() bool { return w.lastLeader != leader.voter })
+			alarmed := slices.ContainsFunc(leader.boot.replica.Status().Alarms, func(a string) bool { return strings.Contains(a, "too narrow") })
+			if narrow := share < 1; moved != narrow || alarmed != narrow {
+				t.Errorf("with %.2f of the width that it needs, the leader hands over: %v, and raises an alarm: %v", share, moved, alarmed)
+			}
+			if moved && w.runUntil(5*time.Second, func() bool { return w.lastLeader == leader.voter }) {
+				t.Errorf("with %.2f of the width, it takes the lead back", share)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/members"
+)
+
+// A leader sends every batch to every voter, so it needs a far wider link than a follower does. On one that is too narrow
+// its packets queue, and a hand-over must wait behind them. So it has to act while that queue is short. See journal/narrow-links.md.
+
+const (
+	// A link is narrow once packets have queued on it for longQueue, for narrowTicks on end.
+	longQueue   = 80 * time.Millisecond
+	narrowTicks = 20
+	// A follower's link shows nothing, so the verdict stands for a time, which doubles if it soon recurs.
+	leastNarrowFor, mostNarrowFor = time.Minute, time.Hour
+)
+
+const narrowAlarm = "its network link was too narrow to lead, since its packets queued while other voters' did not. " +
+	"It will not lead for a while, unless it must. Widen that link, or take other traffic off it"
+
+// uplink judges this voter's link, while it leads.
+type uplink struct {
+	queuedFor    int // ticks
+	until, spell time.Duration
+}
+
+func (u *uplink) narrow(now time.Duration) bool { return now < u.until }
+
+func (u *uplink) tick(now time.Duration, queues bool) {
+	if u.queuedFor++; !queues {
+		u.queuedFor = 0
+	}
+	switch {
+	case u.queuedFor < narrowTicks:
+		return
+	case u.spell == 0, now > u.until+mostNarrowFor:
+		u.spell = leastNarrowFor
+	case !u.narrow(now):
+		u.spell = min(2*u.spell, mostNarrowFor)
+	}
+	u.until = now + u.spell
+}
+
+// queueing returns how much longer than usual this voter's packets take to reach a majority, and be echoed.
+func (r *voting) queueing() time.Duration {
+	const betweenReports = members.ReportTicks * consensus.TickInterval
+	delays := make([]time.Duration, 1, 16) // its own is none
+	for _, p := range r.roster.InReach() {
+		if p.Report.Echo != 0 {
+			delays = append(delays, max(p.ReportedAt-(p.Report.Echo-p.Report.Held)-min(p.Report.Held, betweenReports)-p.RoundTrip(), 0))
+		}
+	}
+	if len(delays) < r.roster.Majority() {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[r.roster.Majority()-1]
+}
+
+// watchLink blames neither a process that is short of processor time, nor a network that is as slow for every voter.
+func (r *voting) watchLink() {
+	queues := false
+	if own := r.roster.Own().Queueing; r.raft.Leads() && own > longQueue+handOffs*r.loop.Delay() {
+		for _, p := range r.roster.InReach() {
+			queues = queues || p.Report.Serving && p.Report.Queueing < own/4
+		}
+	}
+	r.uplink.tick(r.loop.Elapsed(), queues)
+}
