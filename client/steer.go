@@ -62,7 +62,7 @@ func (c *Client) Outlook(ctx context.Context) (Outlook, error) {
 	if m := state.Migration; m != nil {
 		o.Migration = &Migration{StuckKeys: []string{}, Migration: status.Migration{
 			Version: m.Version, From: m.FromLayout, To: m.ToLayout, Total: m.Total, Converted: m.Total - m.Left, Stuck: m.Stuck, Paused: m.Paused,
-			RepairNeeded: m.RepairNeeded,
+			RepairNeeded: m.RepairNeeded, Doing: m.Doing,
 		}}
 		for _, key := range m.StuckKeys {
 			o.Migration.StuckKeys = append(o.Migration.StuckKeys, string(key))
@@ -93,7 +93,7 @@ func (c *Client) CancelSchedule(ctx context.Context) error {
 	return c.steer(ctx, api.Action_ACTION_CANCEL)
 }
 
-// PauseSweep stops the running migration's sweep. Commands still convert the records that they touch.
+// PauseSweep stops the sweep of the running migration or job. Commands still take the records that they touch through it.
 func (c *Client) PauseSweep(ctx context.Context) error { return c.steer(ctx, api.Action_ACTION_PAUSE) }
 
 // ResumeSweep lets the sweep go on. If the active version has failed its probation, it overrules that.

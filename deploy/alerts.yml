@@ -116,7 +116,20 @@ groups:
       - alert: RulebookMigrationStalled
         expr: min(rulebook_unconverted_records) > 0 and max(changes(rulebook_unconverted_records[10m])) == 0
         labels: {severity: ticket}
-        annotations: {summary: "A migration is paused, or has stuck records. No other layout can follow until it ends."}
+        annotations: {summary: "A migration or a job is paused, or has stuck records. No other can follow until it ends."}
+
+      - alert: RulebookTimerFailed
+        expr: max by (timer) (rulebook_failed_timers) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The timer {{ $labels.timer }} has failed for {{ $value }} keys. `rulebook timers stuck` lists them, and the next version tries them again."}
+
+      - alert: RulebookTimersBehind
+        # A replica that is catching up is behind by itself. Thirty million timers at one instant take ten minutes.
+        expr: min(rulebook_timer_lag_seconds and rulebook_serving == 1) > 900
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Timers reach the feed {{ $value | humanizeDuration }} late. `rulebook status` says if they are paused, or a quota is full."}
 
       - alert: RulebookSnapshotsFailing
         expr: increase(rulebook_snapshots_total{result="write_failed"}[15m]) > 0

@@ -61,6 +61,22 @@ tests:
         expr: count by (alertname, method, version) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="RulebookDeclinesJumped", method="charge", version="2"}', value: 1}]
 
+  - name: a replica that is away has overdue timers; then all have, and one fails
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x8}
+      - {series: 'rulebook_serving{instance="b1"}', values: 0x8}
+      - {series: 'rulebook_timer_lag_seconds{instance="a1"}', values: 0x3 1000x4}
+      - {series: 'rulebook_timer_lag_seconds{instance="b1"}', values: 2000x3 0x4}
+      - {series: 'rulebook_failed_timers{instance="a1", timer="renew"}', values: 0x3 1x4}
+    promql_expr_test:
+      - {eval_time: 3m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
+      - eval_time: 6m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="RulebookTimerFailed"}', value: 1}
+          - {labels: '{alertname="RulebookTimersBehind"}', value: 1}
+
   - name: a quota fills, and is raised
     interval: 1m
     input_series:

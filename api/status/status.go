@@ -105,6 +105,8 @@ type Status struct {
 	// Methods counts the answers of the latest four versions that this replica has given since it started.
 	Methods []MethodCalls `json:"methods,omitempty"`
 
+	Entries
+
 	Feed Feed `json:"feed"`
 	// Archives are those that an archiver has reported on, and no operator has retired.
 	Archives []Archive `json:"archives,omitempty"`
@@ -174,7 +176,7 @@ type Digest struct {
 	Value string `json:"value"` // in hexadecimal; empty until the replica has a state
 }
 
-// Migration is the progress of a change of layout.
+// Migration is the progress of a change of layout, of a job, or of the drop of a kept table.
 type Migration struct {
 	Version   uint32 `json:"version"`
 	From      uint32 `json:"from_layout"`
@@ -185,6 +187,8 @@ type Migration struct {
 	Paused    bool   `json:"paused"`
 	// RepairNeeded says that a repair was rolled back, so no record is converted until another repair comes.
 	RepairNeeded bool `json:"repair_needed,omitempty"`
+	// Doing is empty if it only converts the records. Otherwise it is a phrase such as "running the job goodwill", and From may equal To.
+	Doing string `json:"doing,omitempty"`
 }
 
 // RepairAdvice tells an operator what Migration.RepairNeeded means, and what to do.

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
@@ -15,7 +17,7 @@ type migrationCommand struct {
 }
 
 func (*migrationCommand) Help() string {
-	return `"stuck" lists the records whose conversion has failed, up to 1,000, as far as the sweep has got. "pause" stops the sweep until "resume", through restarts too. Commands still convert the records that they touch.
+	return `"stuck" lists the records whose conversion has failed, up to 1,000, as far as the sweep has got. "pause" stops the sweep until "resume", through restarts too. Commands still convert the records that they touch. A job, and the drop of a kept table, have the same sweep.
 
 A version that changed the layout and then failed its probation has paused the sweep itself. "resume" accepts that version, and ends the alarm.
 
@@ -62,7 +64,8 @@ func (c *migrationCommand) show(w io.Writer, out *output, m *client.Migration) {
 }
 
 func showMigration(w io.Writer, m *status.Migration) {
-	fmt.Fprintf(w, "Migrating from layout %d to %d: %s, %s stuck\n", m.From, m.To, share(m.Converted, m.Total), count(m.Stuck))
+	doing := cmp.Or(m.Doing, fmt.Sprintf("migrating from layout %d to %d", m.From, m.To))
+	fmt.Fprintf(w, "%s: %s, %s stuck\n", strings.ToUpper(doing[:1])+doing[1:], share(m.Converted, m.Total), count(m.Stuck))
 	if m.RepairNeeded {
 		fmt.Fprintf(w, "A repair was rolled back. %s.\n", status.RepairAdvice)
 	} else if m.Paused {

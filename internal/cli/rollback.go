@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
@@ -77,8 +78,8 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	next, old := o.Active.Number+1, o.Fallback
 	out.say("Active  version %d: %s %s, module %.12s", o.Active.Number, o.Active.Name, o.Active.Label, o.Active.Module)
 	out.say("Next    version %d: %s %s, module %.12s, as in version %d", next, old.Name, old.Label, old.Module, old.Number)
-	if o.Migration != nil && o.Migration.Version > old.Number {
-		out.say("Version %d repaired the conversion of the running migration. After a rollback: %s.", o.Migration.Version, status.RepairAdvice)
+	if err := warnOfDroppedRepair(ctx, cluster, o, out); err != nil {
+		return err
 	}
 	if err := c.confirm(ctx, "Roll back?"); err != nil {
 		return err
@@ -94,6 +95,24 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	return out.result(map[string]any{"version": next, "index": index, "restores": old.Number, "module": old.Module}, func(w io.Writer) {
 		fmt.Fprintf(w, "Version %d is active from index %s, with the rules of version %d.\n", next, count(index+1), old.Number)
 	})
+}
+
+// warnOfDroppedRepair says what a rollback does to the steps whose code a repair has replaced.
+func warnOfDroppedRepair(ctx context.Context, cluster *client.Client, o client.Outlook, out *output) error {
+	versions, err := cluster.Versions(ctx)
+	at := slices.IndexFunc(versions, func(v client.Version) bool { return v.Repair && v.Number > o.Fallback.Number })
+	if at < 0 {
+		return err
+	}
+	if m := o.Migration; m != nil && m.Version > o.Fallback.Number && m.Doing == "" {
+		out.say("Version %d repaired the conversion of the running migration. After a rollback: %s.", m.Version, status.RepairAdvice)
+		return nil
+	}
+	d, _, err := cluster.Describe(ctx, o.Fallback.Number)
+	if err == nil && d.HasParts() {
+		out.say("Version %d is a repair. After a rollback, any key that still has a step outstanding from before that repair is refused, until `rulebook upgrade RULES --repair`.", versions[at].Number)
+	}
+	return err
 }
 
 // spareSchedule fails if another version would void a scheduled upgrade, unless that is forced.

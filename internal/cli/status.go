@@ -114,6 +114,7 @@ func (r roster) show(w io.Writer) {
 	if m := lead.Migration; m != nil {
 		showMigration(w, m)
 	}
+	showEntries(w, &lead.Entries)
 	showProbation(w, lead.Probation)
 	showSchedule(w, lead.Schedule)
 	switch {

@@ -159,6 +159,9 @@ func (c *describeCommand) Run(ctx context.Context, out *output) error {
 	if len(report.Methods) == 0 {
 		return &client.Error{Code: protocol.UnknownMethod, Message: fmt.Sprintf("version %d has no method %q: leave out the name to list them all", number, c.Method)}
 	}
+	if c.Method == "" {
+		report.Parts = partsOf(d)
+	}
 	return out.result(report, report.show)
 }
 
@@ -169,6 +172,7 @@ type descriptionReport struct {
 	Layout  uint32         `json:"layout"`
 	Record  string         `json:"record"`
 	Methods []methodReport `json:"methods"`
+	Parts   []partReport   `json:"parts,omitempty"`
 }
 
 type methodReport struct {
@@ -190,5 +194,8 @@ func (d descriptionReport) show(w io.Writer) {
 			fmt.Fprintf(w, ": %s", m.Doc)
 		}
 		fmt.Fprintf(w, "\n  takes  %s\n  gives  %s\n", m.Arguments, m.Reply)
+	}
+	for _, p := range d.Parts {
+		p.show(w)
 	}
 }

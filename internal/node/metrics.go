@@ -149,6 +149,9 @@ func (m *metrics) Describe(out chan<- *prometheus.Desc) {
 	for _, d := range append(m.descs, infoMetric, peerMetric, archiveMetric, quotaUsedMetric, quotaLimitMetric) {
 		out <- d
 	}
+	for _, d := range entryMetrics {
+		out <- d
+	}
 }
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
@@ -161,6 +164,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(quotaUsedMetric, gauge, float64(q.Used), q.Name)
 		out <- prometheus.MustNewConstMetric(quotaLimitMetric, gauge, float64(q.Limit), q.Name)
 	}
+	collectEntries(out, &s.Entries)
 	var archiveLag float64
 	for _, a := range s.Archives {
 		archiveLag = max(archiveLag, a.LagSeconds)

@@ -28,6 +28,8 @@ func (r *Replica) Status() status.Status {
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),
 	}
 	own.Overridden = len(history.Kept) > 0 || cluster.IsRestored(r.File.ID)
+	own.Entries = r.entries()
+	own.Alarms = append(own.Alarms, own.Timers.Alarms()...)
 	r.role.describe(&own)
 	if r.refusal != nil {
 		own.Reason = r.refusal.Message
@@ -49,7 +51,7 @@ func (r *Replica) Status() status.Status {
 		if m := s.Catalog.Migration; m != nil {
 			own.Migration = &status.Migration{
 				Version: m.Version, From: m.From, To: m.To, Total: m.Total, Converted: m.Total - s.Usage.Unconverted, Stuck: m.Stuck, Paused: m.Paused,
-				RepairNeeded: s.Catalog.RepairNeeded,
+				RepairNeeded: s.Catalog.RepairNeeded, Doing: s.Catalog.DescribePass(),
 			}
 		}
 		own.Probation, own.Schedule = probationOf(s), scheduleOf(s)

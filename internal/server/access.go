@@ -39,7 +39,8 @@ func rpcNeed(method string) need {
 	case api.Rulebook_Call_FullMethodName, api.Rulebook_Stream_FullMethodName,
 		api.Rulebook_Position_FullMethodName, api.Rulebook_Ping_FullMethodName, api.Rulebook_Describe_FullMethodName:
 		return needMember
-	case api.Rulebook_Status_FullMethodName, api.Rulebook_Versions_FullMethodName, api.Rulebook_Progress_FullMethodName:
+	case api.Rulebook_Status_FullMethodName, api.Rulebook_Versions_FullMethodName, api.Rulebook_Progress_FullMethodName,
+		api.Rulebook_Tables_FullMethodName, api.Rulebook_Timers_FullMethodName, api.Rulebook_Jobs_FullMethodName:
 		return needStatus
 	case api.Rulebook_Feed_FullMethodName:
 		return needFeed
@@ -59,8 +60,10 @@ func pathNeed(path string) need {
 	case strings.HasPrefix(path, "/v1/call/"), path == "/v1/describe", path == "/v1/openapi.json", path == "/livez", path == "/readyz":
 		return needMember
 	case path == "/v1/status", path == "/v1/versions", path == "/v1/vitals", path == "/v1/survey", path == "/metrics",
-		path == "/", strings.HasPrefix(path, "/console/"):
+		path == "/v1/tables", path == "/v1/timers", path == "/v1/jobs", path == "/", strings.HasPrefix(path, "/console/"):
 		return needStatus
+	case path == "/v1/timers/stuck":
+		return needOperator
 	case path == "/v1/feed":
 		return needFeed
 	case path == "/v1/rehearsal/held":

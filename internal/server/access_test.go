@@ -73,12 +73,13 @@ func TestACallerCanDoOnlyWhatItWasGiven(t *testing.T) {
 			reader.want(t, forbidden, "POST /v1/call/"+method, ann)
 		}
 		watcher.want(t, forbidden, "POST /v1/call/get", `{"account": "ann"}`)
-		for _, path := range []string{"/v1/status", "/v1/call/../status", "/v1/versions", "/v1/vitals", "/v1/survey", "/metrics", "/", "/console/main.js"} {
+		for _, path := range []string{"/v1/status", "/v1/call/../status", "/v1/versions", "/v1/tables", "/v1/timers", "/v1/jobs", "/v1/vitals", "/v1/survey", "/metrics", "/", "/console/main.js"} {
 			reader.want(t, forbidden, "GET "+path, "")
 			watcher.want(t, `200 `, "GET "+path, "")
 		}
 		for _, who := range []curl{reader, watcher} {
 			who.want(t, forbidden, "GET /v1/rehearsal", "")
+			who.want(t, forbidden, "GET /v1/timers/stuck", "")
 			for _, path := range []string{"/v1/describe", "/livez", "/readyz"} {
 				who.want(t, `200 `, "GET "+path, "")
 			}
@@ -87,8 +88,8 @@ func TestACallerCanDoOnlyWhatItWasGiven(t *testing.T) {
 	t.Run("every RPC", func(t *testing.T) {
 		for name, want := range map[string][]string{
 			"reader":  {"Describe", "Ping", "Position", "Stream"},
-			"watcher": {"Describe", "Ping", "Position", "Progress", "Status", "Stream", "Versions"},
-			"caller":  {"Call", "Describe", "Ping", "Position", "Progress", "Status", "Stream", "Versions"},
+			"watcher": {"Describe", "Jobs", "Ping", "Position", "Progress", "Status", "Stream", "Tables", "Timers", "Versions"},
+			"caller":  {"Call", "Describe", "Jobs", "Ping", "Position", "Progress", "Status", "Stream", "Tables", "Timers", "Versions"},
 		} {
 			if got := passing(t, dial(t, c, name), api.CodeForbidden); !slices.Equal(got, want) {
 				t.Errorf("%s may use %v, want %v", name, got, want)

@@ -65,9 +65,10 @@ type programs struct {
 	wrongLoads int
 	// instead, if not 0, is the version that the host runs whatever it is given.
 	instead int
+	kept    []protocol.Hash
 }
 
-func (p *programs) Keep([]protocol.Hash) {}
+func (p *programs) Keep(modules []protocol.Hash) { p.kept = modules }
 
 func (p *programs) Load(_ protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	version := int(wasm[0])

@@ -70,13 +70,26 @@ function field(name, value) {
   return h(wide ? "div.wide" : "div", h("dt.faint", name), h("dd", compact(value)));
 }
 
-function found({ key, index, layout, record, writes, writes_after: after }) {
+function timer(name, { due, failed_under: version }) {
+  return h("div.wide", h("dt.faint", `timer ${name}`), h("dd", `due ${date(due)} UTC`, version && toned("bad", `, failed under version ${version}`)));
+}
+
+const outcome = (o) => pill(outcomeTones[o.outcome], o.reason || o.outcome);
+
+// rowsOf gives a line of the feed one row for each step, and then one for its call, if it has one.
+const rowsOf = (w) => [
+  ...(w.steps ?? []).map((s) => [count(w.index), date(s.time), "", h("code", s.step), "", outcome(s), s.events?.length > 0 && compact(s.events)]),
+  ...(w.method ? [[count(w.index), date(w.time), w.caller, h("code", w.method), compact(w.args), outcome(w), compact(w.reply)]] : []),
+];
+
+function found({ key, index, layout, record, tables, timers, awaits_sweep: awaitsSweep, writes, writes_after: after }) {
   return [
     h("p.remark", h("b", key), faint(record ? ` in layout ${layout}, as of index ${count(index)}` : ` has no record, as of index ${count(index)}`)),
     record && h("dl.fields", Object.entries(record).map(([name, value]) => field(name, value))),
-    writes.length > 0 && h("div.writes", table(["Index", "Time, UTC", "Caller", "Method", "Arguments", "Outcome", "Reply"], writes.toReversed().map((w) => [
-      count(w.index), date(w.time), w.caller, h("code", w.method), compact(w.args), pill(outcomeTones[w.outcome], w.reason || w.outcome), compact(w.reply),
-    ]))),
+    tables && h("dl.fields", Object.entries(tables).map(([name, value]) => field(`table ${name}`, value))),
+    timers && h("dl.fields", Object.entries(timers).map(([name, value]) => timer(name, value))),
+    awaitsSweep && h("p.faint.remark", "The running migration or job has yet to reach this key. A call would run that first."),
+    writes.length > 0 && h("div.writes", table(["Index", "Time, UTC", "Caller", "Method", "Arguments", "Outcome", "Reply"], writes.flatMap(rowsOf).toReversed())),
     h("p.faint.remark", `${some(writes.length, "write")} touched it${after ? ` after index ${count(after)}` : ""}.`),
   ];
 }

@@ -2,6 +2,7 @@
 
 import { drawCharts } from "./chart.js";
 import { bar, bytes, clock, count, h, pill, row, seconds, show, toned, wait } from "./dom.js";
+import { showEntries } from "./entries.js";
 import { lookUp, showDeclines, showFailures, showReaders } from "./feed.js";
 import { leadOf, notice, showNotices, showSites, showVerdict } from "./replicas.js";
 import { showRehearsal, showUpgrade, showVersions } from "./upgrades.js";
@@ -10,7 +11,7 @@ const remembered = 600; // seconds
 const overlap = 4; // seconds that are asked for again, in case a replica was late
 
 const view = { span: 60, end: 0, pointer: -1, seconds: new Map(), marks: [] };
-const history = { versions: [], asOf: "", migrating: new Map(), progress: [], observers: new Map(), span: 0, askedAt: 0 };
+const history = { versions: [], asOf: "", jobs: [], migrating: new Map(), progress: [], observers: new Map(), span: 0, askedAt: 0 };
 
 async function get(path) {
   const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(10_000) });
@@ -47,6 +48,13 @@ async function readVersions(lead) {
   } catch {
     // Without a majority, the list that we have is the best there is.
   }
+}
+
+// So does the list of jobs. The status has the latest, which is the only one that can change.
+async function readJobs({ job }) {
+  if (!job) return [];
+  if (!history.jobs.some((j) => j.id === job.id)) history.jobs = await get("v1/jobs").then((list) => list.jobs, () => history.jobs);
+  return [...history.jobs.filter((j) => j.index < job.index), job];
 }
 
 // followMigration marks the upgrades, and returns the records converted each second of late.
@@ -92,12 +100,14 @@ async function refresh() {
   Object.assign(history, { span, askedAt: asked });
   const members = withLostObservers(survey.replicas, now);
   await readVersions(lead);
+  const jobs = await readJobs(lead);
   remember(survey, now);
   const last = view.seconds.get(view.end);
   showVerdict(members);
   showNotices(members, lead);
   showFigures(lead, last);
   showQuotas(lead);
+  showEntries(lead, jobs);
   showUpgrade(lead, followMigration(lead, now));
   showRehearsal(plan);
   showSites(members, lead, last?.answered ?? 0);

@@ -1,6 +1,6 @@
 // Shows the upgrade under way, the last rehearsal, and every version so far.
 
-import { bar, count, date, faint, h, heading, percent, pill, prose, row, sentence, show, some, span, table, toned } from "./dom.js";
+import { bar, capital, count, date, faint, h, heading, percent, pill, prose, row, sentence, show, some, span, table, toned } from "./dom.js";
 
 const mostVersions = 50;
 const mostMethods = 3;
@@ -22,7 +22,7 @@ function migrating(m, pace) {
   const share = m.converted / Math.max(m.total, 1);
   const left = m.total - m.converted - m.stuck;
   return h("div.part",
-    row(h("b", `Layout ${m.from_layout} to ${m.to_layout}`), h("b", `${Math.floor(100 * share)}%`)),
+    row(h("b", m.doing ? capital(m.doing) : `Layout ${m.from_layout} to ${m.to_layout}`), h("b", `${Math.floor(100 * share)}%`)),
     bar(m.paused || m.stuck ? "warn" : "change", share),
     row(`${count(m.converted)} of ${some(m.total, "record")}`,
       m.stuck ? toned("warn", `${count(m.stuck)} stuck`) : !m.paused && pace > 0 && faint(`about ${span(left / pace)} left`)));

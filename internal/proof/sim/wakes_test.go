@@ -1,0 +1,360 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/wire"
+	"example.com/rulebook/internal/sandbox"
+)
+
+// These are the modules of the rules in duesFolder. Those that fail do so for member 7.
+const (
+	cheap = iota + 1
+	dear
+	broken
+	bare
+	jammed
+	rewritten
+
+	duesFolder = "../../../cmd/rulebook/testdata/dues/"
+)
+
+var duesRules = sync.OnceValue(func() *Rules {
+	rules := &Rules{level: release.Highest}
+	for i, name := range []string{"cheap", "dear", "broken", "bare", "jammed", "rewritten"} {
+		rules.programs[cheap+i] = must(sandbox.Load(must(build.Module(context.Background(), duesFolder+name)), sandbox.Options{}))
+	}
+	return rules
+})
+
+// club is three voters that run those rules, with no client but the test.
+type club struct {
+	*world
+	t *testing.T
+}
+
+type joining struct {
+	First, Last, Grow int
+	In, Every         int64 // milliseconds
+}
+
+func (j joining) call() machine.Command {
+	return machine.Command{Kind: machine.Call, Method: "join", Args: must(duesRules().programs[cheap].Description().Find("join").Args.Marshal(nil, &j))}
+}
+
+func inClub(t *testing.T, script func(c club), stored ...machine.Command) {
+	t.Parallel()
+	rules := *duesRules()
+	rules.stored = stored
+	w := newWorld(&rules, rand.New(rand.NewPCG(1, 1)), 3, tracer())
+	w.weather, w.sweepRecords = fairWeather, 4096
+	err := w.play(replica.DefaultSizes(), func() {
+		w.runFor(3 * time.Second)
+		script(club{w, t})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c club) leader() *host { return c.machines[c.lastLeader] }
+
+func (c club) status() status.Status { return c.leader().boot.replica.Status() }
+
+func (c club) await(what string, limit time.Duration, done func() bool) {
+	c.t.Helper()
+	if !c.runUntil(limit, done) {
+		c.t.Fatalf("not within %v: %s", limit, what)
+	}
+}
+
+func (c club) do(command machine.Command) *machine.Receipt {
+	c.t.Helper()
+	r := &request{Command: command}
+	c.issue(r, command.Kind != machine.Stage, func() {})
+	c.await("an answer", time.Minute, func() bool { return r.receipt != nil })
+	if r.receipt.Outcome != machine.OK {
+		c.t.Fatalf("%v: %+v", command.Kind, r.receipt)
+	}
+	return r.receipt
+}
+
+func (c club) join(j joining) {
+	for last := j.Last; j.First <= last; j.First += 100 {
+		j.Last = min(j.First+99, last)
+		c.do(j.call())
+	}
+}
+
+// backlog leaves so many members overdue, and the timers paused.
+func (c club) backlog(members int) {
+	c.do(machine.Command{Kind: machine.PauseTimers})
+	c.join(joining{First: 1, Last: members})
+}
+
+func (c club) activate(version int, how machine.Command) {
+	code := module(version)
+	how.Kind, how.Module, how.Replaces = machine.Activate, protocol.HashOf(code), c.do(machine.Command{Kind: machine.Ping}).Version
+	for offset := 0; offset < len(code); offset += protocol.ChunkSize {
+		chunk := code[offset:min(len(code), offset+protocol.ChunkSize)]
+		c.do(machine.Command{Kind: machine.Stage, Module: how.Module, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk})
+	}
+	c.do(how)
+}
+
+func (c club) gift() machine.Command {
+	return machine.Command{Kind: machine.Job, Name: "gift", JobID: "1", Args: must(c.rules.programs[cheap].Description().Jobs[0].Args.FromJSON(nil, []byte("{}")))}
+}
+
+// wakes returns the logged time of every wake that a leader has sent out, in order.
+func (c club) wakes() (times []int64) {
+	for _, data := range c.entries {
+		var b wire.Batch
+		if b.Parse(data) != nil {
+			continue
+		}
+		for _, command := range b.Commands {
+			if machine.KindOf(command) == machine.Wake {
+				times = append(times, b.Time)
+			}
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+// expect lets some time pass, and then checks the wakes so far, and what every voter says of the timer.
+func (c club) expect(after time.Duration, wakes int, want status.Timer, late bool) {
+	c.t.Helper()
+	c.runFor(after)
+	if got := len(c.wakes()); got != wakes {
+		c.t.Errorf("there have been %d wakes, and should be %d", got, wakes)
+	}
+	want.Name = "bill"
+	for _, h := range c.machines[1:] {
+		if got := h.boot.replica.Status().Timers; got.Timers[0] != want || (got.LagSeconds > 0) != late {
+			c.t.Errorf("%s says %+v", h.who.Name, got)
+		}
+	}
+}
+
+func TestAnIdleClusterWakesATimerPromptlyAndOnce(t *testing.T) {
+	inClub(t, func(c club) {
+		c.join(joining{First: 1, Last: 1, In: 1003, Every: 1003})
+		joined := c.requests[0].receipt.Time
+		c.expect(5500*time.Millisecond, 5, status.Timer{Set: 1}, false)
+		for i, at := range c.wakes() {
+			if late := time.Duration(at-joined) - time.Duration(i+1)*1003*time.Millisecond; late < 0 || late > 25*time.Millisecond {
+				t.Errorf("wake %d came %v after its time", i, late)
+			}
+		}
+	})
+}
+
+func TestStepMeetsPause(t *testing.T) {
+	inClub(t, func(c club) {
+		c.backlog(300)
+		c.expect(5*time.Second, 0, status.Timer{Set: 300}, true)
+		look := c.rules.programs[cheap].Description().Find("look")
+		reply := c.do(machine.Command{Kind: machine.Call, Method: "look", Args: must(look.Args.FromJSON(nil, []byte(`{"member": "3"}`)))}).Reply
+		if got := string(must(look.Reply.ToJSON(nil, reply))); got != `{"paid":1,"gifts":0,"every":0,"grow":0,"notes":""}` {
+			t.Errorf("a call during the pause saw %s", got)
+		}
+		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.expect(time.Second, 299, status.Timer{}, false)
+	})
+}
+
+func TestANewLeaderCarriesOnWaking(t *testing.T) {
+	inClub(t, func(c club) {
+		const members, inFlight = 10_000, 300
+		c.backlog(members)
+		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.await("some are billed", time.Second, func() bool { return c.status().Timers.Timers[0].Set < members*3/4 })
+		old := c.leader()
+		old.crash()
+		c.runFor(1900 * time.Millisecond) // before any second try
+		if left, wakes := c.status().Timers.Timers[0].Set, len(c.wakes()); left > 0 || wakes > members+inFlight {
+			t.Fatalf("%d are left after %d wakes", left, wakes)
+		}
+		old.start()
+		c.expect(5*time.Second, len(c.wakes()), status.Timer{}, false)
+	})
+}
+
+func TestWakesAndAJobShareOneCap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs 300,000 steps")
+	}
+	inClub(t, func(c club) {
+		const members = 150_000
+		c.backlog(members)
+		c.do(c.gift()) // which bills those that it reaches, so those are not woken
+		c.do(machine.Command{Kind: machine.ResumeTimers})
+		var before, fastest uint64
+		for c.status().Job.State != status.JobDone {
+			c.runFor(500 * time.Millisecond)
+			s := c.status()
+			steps := s.Job.Done
+			before, fastest = steps, max(fastest, 2*(steps-before))
+		}
+		if wakes := len(c.wakes()); fastest < 45_000 || fastest > 52_000 || wakes < members/4 || wakes > members*3/4 {
+			t.Errorf("it settled up to %d entries a second, with %d wakes", fastest, wakes)
+		}
+	})
+}
+
+func TestAWaitingTimerIsWokenOnlyByAVersionThatHasIt(t *testing.T) {
+	inClub(t, func(c club) {
+		c.activate(broken, machine.Command{})
+		c.join(joining{First: 1, Last: 10})
+		c.expect(10*time.Second, 10, status.Timer{Set: 1, Failed: 1}, false)
+		c.join(joining{First: 11, Last: 15, In: 5000})
+		c.activate(bare, machine.Command{})
+		c.expect(20*time.Second, 15, status.Timer{Set: 6, Failed: 1, Waiting: 5, Undeclared: true}, false)
+		c.each((*host).crash)
+		c.each((*host).start)
+		c.expect(10*time.Second, 15, status.Timer{Set: 6, Failed: 1, Waiting: 5, Undeclared: true}, false)
+		c.do(machine.Command{Kind: machine.Rollback, Replaces: 3})
+		c.expect(time.Second, 21, status.Timer{Set: 1, Failed: 1}, false)
+		c.activate(dear, machine.Command{})
+		c.expect(time.Second, 22, status.Timer{}, false)
+	})
+}
+
+func TestAStuckConversionIsNotWoken(t *testing.T) {
+	inClub(t, func(c club) {
+		c.join(joining{First: 1, Last: 10, In: 5000})
+		c.activate(jammed, machine.Command{})
+		c.expect(20*time.Second, 9, status.Timer{Set: 1}, true)
+		c.activate(rewritten, machine.Command{Repair: true})
+		c.expect(time.Second, 10, status.Timer{}, false)
+	})
+}
+
+func TestWakesThatAFullQuotaRefusesBackOff(t *testing.T) {
+	inClub(t, func(c club) {
+		c.join(joining{First: 1, Last: 10, In: 1000, Grow: 2000})
+		c.do(machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1024}})
+		c.expect(25*time.Second, 40, status.Timer{Set: 10}, true) // after 1, 3, 7 and 15 seconds
+		c.do(machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1 << 20}})
+		c.expect(time.Second, 50, status.Timer{}, false)
+	})
+}
+
+func TestALongBacklogOfOneKeyIsWokenUntilItHasCaughtUp(t *testing.T) {
+	const day = 24 * 3600 * 1000
+	inClub(t, func(c club) { // it joined sixty years ago
+		if lag, wakes := c.status().Timers.LagSeconds, len(c.wakes()); lag > 0 || wakes < 5 || wakes > 50 {
+			t.Errorf("it is %v s behind after %d wakes", lag, wakes)
+		}
+	}, joining{First: 1, Last: 1, Every: day}.call())
+}
+
+func TestTimerMeetsAScheduleThatAwaitsVotes(t *testing.T) {
+	inClub(t, func(c club) {
+		slow, restarted := c.machines[c.lastLeader%3+1], c.machines[(c.lastLeader+1)%3+1]
+		slow.compilesIn = 15 * time.Second
+		c.activate(broken, machine.Command{At: epoch.Add(c.now + 5*time.Second).UnixNano()})
+		c.join(joining{First: 1, Last: 10, In: 5000})
+		restarted.crash()
+		restarted.compilesIn = time.Minute
+		restarted.start()
+		c.do(machine.Command{Kind: machine.Ready, Module: protocol.HashOf(module(broken)), Voter: uint8(restarted.voter), Refusal: machine.Withdrawn.Refusal, Incapable: true})
+		c.expect(8*time.Second, 0, status.Timer{Set: 10}, true)
+		c.expect(10*time.Second, 10, status.Timer{Set: 1, Failed: 1}, false) // so they ran under the scheduled version
+	})
+}
+
+func TestAnObserverCannotWakeOrStartAJob(t *testing.T) {
+	inClub(t, func(c club) {
+		c.addObservers(1, "A")
+		c.settleObservers()
+		before := c.status().Index
+		commands := []machine.Command{
+			{Kind: machine.Ping}, {Kind: machine.Wake, Key: []byte("1")}, c.gift(), {Kind: machine.DropTable, Name: "record@1"}, {Kind: machine.PauseTimers}, {Kind: machine.ResumeTimers},
+		}
+		for i, command := range commands {
+			c.intrude(c.leader(), parcelOf(2, uint64(i+1), command.Append(nil)))
+			if c.runFor(time.Second); c.status().Index != before+1 { // only the ping
+				t.Fatalf("after an observer's %v, the index has gone from %d to %d", command.Kind, before, c.status().Index)
+			}
+		}
+	})
+}
+
+func TestOldModulesStayCompiledWhileTheirTimersAreOutstanding(t *testing.T) {
+	inClub(t, func(c club) {
+		const compiling = 5 * time.Second
+		c.backlog(10)
+		for _, version := range []int{dear, bare, broken} {
+			c.activate(version, machine.Command{})
+		}
+		c.runFor(30 * time.Second) // for a snapshot, from which it will start
+		h := c.machines[c.lastLeader%3+1]
+		keeps := func() bool { return slices.Contains(h.programs.kept, protocol.HashOf(module(cheap))) }
+		if !keeps() {
+			t.Error("it has let go of the first module")
+		}
+		h.crash()
+		h.compilesIn = compiling
+		h.start()
+		serves := func() bool { return h.boot.replica.Status().State == status.Serving }
+		if c.runUntil(compiling, serves) {
+			t.Error("it serves before it has compiled the first module")
+		}
+		c.await("it serves", 4*compiling, serves)
+		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.await("it lets go of the module", time.Second, func() bool { return !keeps() })
+	})
+}
+
+// No call touches a member, so only wakes can bill it. Meanwhile leaders change, batches are undone, and states are loaded and copied.
+func TestEveryTimerIsWokenThroughStorms(t *testing.T) {
+	t.Parallel()
+	count := min(*seeds, 24)
+	if testing.Short() {
+		count = 8
+	}
+	for seed := range count {
+		c := club{newWorld(duesRules(), rand.New(rand.NewPCG(seed, 0)), 5, tracer()), t}
+		err := c.play(c.pickSizes(), func() {
+			c.brewStorm()
+			for member := range 100 {
+				c.after(c.upTo(stormLasts), func() {
+					c.issue(&request{Command: joining{First: member, Last: member, In: c.rng.Int64N(2000)}.call()}, true, func() {})
+				})
+			}
+			c.runFor(stormLasts)
+			c.calm()
+			c.settle("after the storm")
+			if !c.runUntil(calmLasts, func() bool { return c.allBilled(100) }) {
+				c.fail("stuck", "the leader says %+v", c.status().Timers)
+			}
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func (c club) allBilled(members uint64) bool {
+	return !slices.ContainsFunc(c.machines[1:], func(h *host) bool {
+		if h.boot == nil {
+			return false
+		}
+		s := h.boot.replica.Status()
+		return s.Timers == nil || s.Timers.LagSeconds > 0 || s.Timers.Timers[0].Set > 0 || s.Tables[2].Rows != members
+	})
+}

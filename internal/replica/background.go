@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/loop"
+	"example.com/rulebook/internal/replica/upgrade"
+)
+
+// This file runs the background, which settles the entries that no call touches: the sweep for a pass, and wakes for timers.
+
+// background shares out the plan's pace. It returns how soon it wants to run again, or 0.
+func (r *voting) background(now time.Duration) (wait time.Duration) {
+	sweep, wakes := r.plan.Sweep, upgrade.WakePace{}
+	if r.mayWake(now) {
+		wakes = upgrade.WakePace{Term: r.raft.Term(), Rate: r.plan.Steps}
+	}
+	if r.runsJob() {
+		wakes.Rate /= 2
+		sweep = min(sweep, r.plan.Steps-min(r.waker.Rate(now), wakes.Rate))
+	}
+	if r.sweeping() {
+		wait = r.sweeper.Step(r.intake.Admit, now, sweep, r.plan.Gap)
+	}
+	return loop.Sooner(wait, r.wake(now, wakes, r.plan.Gap))
+}
+
+// mayWake waits until a new leader has executed the wakes that the last one ordered.
+func (r *voting) mayWake(now time.Duration) bool {
+	if !r.raft.Leads() || !r.serving() {
+		return false
+	}
+	head := r.applier.Head()
+	return head.Term == r.raft.Term() && !head.Catalog.TimersPaused && !head.Catalog.Holds(r.clock.AgreedAt(now))
+}
+
+func (r *voting) runsJob() bool {
+	return r.sweeping() && r.applier.Head().Catalog.Migration.Kind == machine.RunningJob
+}
+
+// wake runs the waker, which only scans if the pace is zero.
+func (r *Replica) wake(now time.Duration, pace upgrade.WakePace, batchGap time.Duration) (wait time.Duration) {
+	if !r.keeper.Live() {
+		return 0
+	}
+	return r.waker.Step(now, r.clock.AgreedAt(now), pace, batchGap)
+}
+
+// entries describes the tables and timers as of the last batch executed, since only there are they counted.
+func (r *Replica) entries() (e status.Entries) {
+	if c := r.Catalog(); c != nil && len(c.Jobs) > 0 {
+		e.Job = new(c.DescribeJob(&c.Jobs[len(c.Jobs)-1]))
+	}
+	if r.keeper.Live() {
+		head := r.applier.Head()
+		e.Tables = head.Catalog.DescribeTables(&head.Contents)
+		e.Timers = head.Catalog.DescribeTimers(&head.Contents, r.Now().UnixNano())
+	}
+	return e
+}
+
+// StuckTimers is apply.Applier's.
+func (r *Replica) StuckTimers(from uint32, then func(stuck []status.StuckTimer, next uint32, ok bool)) {
+	r.applier.StuckTimers(from, then)
+}
