@@ -4,3 +4,5 @@ package node
 
 // Only Linux gives each thread a niceness of its own.
 func lowerPriority() {}
+
+func yieldCore() {}

@@ -10,7 +10,7 @@ import (
 
 // The race detector checks that Start and Stop order the other workers' work with the caller's.
 func TestNobodyWorksAfterStop(t *testing.T) {
-	c := New(4)
+	c := New(4, nil)
 	defer c.Close()
 	var pieces [4]int
 	for round := range 2000 {
@@ -27,7 +27,7 @@ func TestNobodyWorksAfterStop(t *testing.T) {
 }
 
 func TestEveryWorkerComes(t *testing.T) {
-	c := New(4)
+	c := New(4, nil)
 	defer c.Close()
 	came, leave := make(chan int), make(chan struct{})
 	c.Start(c.Size(), c.Size(), func(worker, _ int) {
@@ -45,7 +45,7 @@ func TestEveryWorkerComes(t *testing.T) {
 }
 
 func TestAJobInterruptsBackgroundWork(t *testing.T) {
-	c := New(2)
+	c := New(2, nil)
 	defer c.Close()
 	busy, helped := make(chan struct{}, 2), make(chan struct{})
 	var ended atomic.Bool
@@ -70,7 +70,7 @@ func TestAJobInterruptsBackgroundWork(t *testing.T) {
 }
 
 func TestSpreadDoesEachPartOnce(t *testing.T) {
-	c := New(4)
+	c := New(4, nil)
 	defer c.Close()
 	for round := range 1000 {
 		done := make([]int, round%50)
@@ -83,7 +83,7 @@ func TestSpreadDoesEachPartOnce(t *testing.T) {
 
 func TestAStalledWorkerHoldsUpOnlyItsOwnPart(t *testing.T) {
 	const parts = 100
-	c := New(2)
+	c := New(2, nil)
 	defer c.Close()
 	stalled, resume := make(chan struct{}), make(chan struct{})
 	var done [2]int
@@ -107,7 +107,7 @@ func TestAStalledWorkerHoldsUpOnlyItsOwnPart(t *testing.T) {
 // synctest.Wait returns only once every worker is asleep.
 func TestWorkersSleepThoughTheJobThatTheyExpectNeverComes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New(4)
+		c := New(4, runtime.Gosched)
 		defer c.Close()
 		c.Expect(c.Size())
 		var done atomic.Int32
