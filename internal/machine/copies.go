@@ -68,7 +68,7 @@ func (s *Settler) Settle(stored table.Record, time int64) (Settled, error) {
 		time = u.schedule.At - 1
 	}
 	w.begin(u)
-	done, err := w.settle(&s.entry, stored, u.now(time))
+	done, err := w.settle(&s.entry, &stored, u.now(time))
 	if err != nil {
 		return Settled{}, err
 	}

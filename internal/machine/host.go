@@ -85,7 +85,11 @@ func (h *host) PutRow(key []byte, table int, value []byte) error {
 }
 
 func (h *host) put(e *working, table int, value []byte) {
-	e.PutRow(h.binding.tables[table], h.hold(value))
+	if table == entry.Records && e.Plain() {
+		e.Rows[0].Value = h.hold(value)
+	} else {
+		e.PutRow(h.binding.tables[table], h.hold(value))
+	}
 	e.written = true
 }
 

@@ -203,10 +203,15 @@ func (u *upgrades) enroll(start int64) {
 
 // Decode sets e to a stored entry, whose memory its rows share.
 func (r *Registry) Decode(e *entry.Entry, stored table.Record) error {
+	return r.decode(e, stored.Layout, stored.Value)
+}
+
+func (r *Registry) decode(e *entry.Entry, layout uint32, value []byte) error {
 	if r.plain() {
-		return e.Decode(0, stored.Value)
+		e.SetPlain(value)
+		return nil
 	}
-	if err := e.Decode(stored.Layout, stored.Value); err != nil {
+	if err := e.Decode(layout, value); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(e.Rows, func(row entry.Row) bool { return int(row.Table) >= len(r.Tables) }) ||

@@ -112,9 +112,9 @@ func (s *settler) begin(u *upgrades) {
 }
 
 // settle sets e to a stored entry, after the running pass and the timers up to an instant. An error is the host's trouble.
-func (s *settler) settle(e *entry.Entry, stored table.Record, until instant) (done settlement, err error) {
+func (s *settler) settle(e *entry.Entry, stored *table.Record, until instant) (done settlement, err error) {
 	u := s.step.upgrades
-	if err := u.registry.Decode(e, stored); err != nil {
+	if err := u.registry.decode(e, stored.Layout, stored.Value); err != nil {
 		return done, fmt.Errorf("record %q: %w: %w", stored.Key, sandbox.ErrDamagedRecord, err)
 	}
 	done.stamp = u.registry.Stamp

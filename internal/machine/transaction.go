@@ -57,13 +57,16 @@ const noRoom = math.MinInt64
 const fewRecords = 8
 
 func (tx *transaction) reset(w *worker, s store, o *order, e *execution) {
-	*e = execution{needs: noRoom}
+	*e = execution{}
+	e.needs = noRoom
 	w.begin(w.upgrades)
 	tx.execution, tx.worker, tx.store, tx.method = e, w, s, o.method
 	tx.touched, tx.byKey, tx.growth, tx.converted, tx.added = tx.touched[:0], nil, 0, 0, 0
-	tx.upgrades, tx.entries, tx.held = w.upgrades, tx, &w.held
-	tx.bind(w.upgrades.active().Number)
-	tx.time = o.time
+	tx.time, tx.events = o.time, tx.events[:0]
+	if tx.upgrades != w.upgrades {
+		tx.upgrades, tx.entries, tx.held = w.upgrades, tx, &w.held
+		tx.bind(w.upgrades.active().Number)
+	}
 }
 
 // touch returns a key's entry. Every key counts against the limit,
@@ -114,7 +117,7 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 	}
 	logged := len(w.log)
 	r.size = quotaBytes(key, len(stored.Value))
-	if r.settlement, err = w.settle(&r.Entry, stored, tx.upgrades.now(tx.time)); err != nil || !r.changed {
+	if r.settlement, err = w.settle(&r.Entry, &stored, tx.upgrades.now(tx.time)); err != nil || !r.changed {
 		return err
 	}
 	r.settled, r.log = table.Record{}, w.log[logged:]
@@ -203,8 +206,10 @@ func (tx *transaction) checkKey(key []byte) error {
 func (tx *transaction) weigh() *limitError {
 	for i := range tx.touched {
 		if r := &tx.touched[i]; r.written {
-			if flaw := tx.flaw(&r.Entry); flaw != nil {
-				return flaw
+			if !r.Plain() { // or PutRow has checked it
+				if flaw := tx.flaw(&r.Entry); flaw != nil {
+					return flaw
+				}
 			}
 			tx.growth += r.quotaBytes() - r.size
 			tx.added += int(flag(!r.Empty())) - int(flag(r.size > 0))
@@ -223,7 +228,7 @@ func (tx *transaction) roomNeeded() int64 {
 
 // fitSteps drops the results of steps if they would overdraw the quota too far. It refuses the command if its writes need those.
 func (tx *transaction) fitSteps(room int64) {
-	if tx.stepsFit(room) {
+	if tx.converted == 0 || tx.stepsFit(room) {
 		return
 	}
 	tx.dropSteps(func(r *touched) bool { return !r.written || tx.outcome != OK })

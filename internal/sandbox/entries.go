@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
@@ -84,11 +85,11 @@ func (in *Instance) getTimer(stack []uint64) {
 	timer, key := in.position(stack[2], len(in.program.description.Timers)), in.key(stack, false)
 	answer, replayed := in.records.replayed()
 	if !replayed {
-		var err error
-		answer.due, err = in.records.entries.Due(key, timer)
+		due, err := in.records.entries.Due(key, timer)
+		answer.value = binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(due))
 		in.note(answer, err)
 	}
-	stack[0] = uint64(answer.due)
+	stack[0] = binary.LittleEndian.Uint64(answer.value)
 }
 
 func (in *Instance) setTimer(stack []uint64) {

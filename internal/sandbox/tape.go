@@ -15,14 +15,12 @@ type tape struct {
 type taped struct {
 	from, to int
 	found    bool
-	due      int64
 }
 
-// A reading is a row, or the time of a timer.
+// A reading is a row, or the bytes of a timer's time. It is small enough for registers, and every call passes one around.
 type reading struct {
 	value []byte
 	found bool
-	due   int64
 }
 
 func (t *tape) record(r Records) {
@@ -38,11 +36,11 @@ func (t *tape) replayed() (_ reading, ok bool) {
 	}
 	r := t.replay[0]
 	t.replay = t.replay[1:]
-	return reading{t.values[r.from:r.to], r.found, r.due}, true
+	return reading{t.values[r.from:r.to], r.found}, true
 }
 
 func (t *tape) note(r reading) {
-	t.requests = append(t.requests, taped{len(t.values), len(t.values) + len(r.value), r.found, r.due})
+	t.requests = append(t.requests, taped{len(t.values), len(t.values) + len(r.value), r.found})
 	t.values = append(t.values, r.value...)
 }
 

@@ -110,13 +110,18 @@ func (e *Entry) Set(other *Entry) {
 	e.Rows, e.Timers = append(e.Rows[:0], other.Rows...), append(e.Timers[:0], other.Timers...)
 }
 
+// SetPlain makes e a row of the table "record", and nothing else.
+func (e *Entry) SetPlain(value []byte) {
+	e.Rows, e.Timers = append(e.Rows[:0], Row{Records, value}), e.Timers[:0]
+}
+
 // Decode sets e to a stored entry, and reuses its memory. The rows share theirs with value.
 func (e *Entry) Decode(layout uint32, value []byte) error {
-	if e.Reset(); layout&Headed == 0 {
-		e.Rows = append(e.Rows, Row{Records, value})
+	if layout&Headed == 0 {
+		e.SetPlain(value)
 		return nil
 	}
-	if len(value) == 0 {
+	if e.Reset(); len(value) == 0 {
 		return ErrDamaged
 	}
 	rest := value[1:]
