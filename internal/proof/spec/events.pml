@@ -7,6 +7,9 @@
  *    9: a voter is wrongly taken for ended, and excused, then site A is lost, and the voter returns.
  *   10: a voter is lost at the very moment that site A loses power.
  *   11: a voter is cut off, excused, back and readmitted, and then site A is lost.
+ *   12: site A is silent for long enough to be excused, and then another machine reboots.
+ *   13: the same, and then the other sites lose power.
+ *   14: the same, and then another voter is lost, and site A returns without a reboot.
  *
  * NO_WITNESS leaves out rules 10 and 11, and NO_EXCUSAL rules 12 and 13. Defining both leaves rules 1 to 9.
  */
@@ -76,26 +79,26 @@ inline recover() {
 		fi;
 		skip
 	}
-	propose(NOBODY)
+	propose(0)
 }
 
-inline propose(subject) {
+inline propose(subjects) {
 	d_step {
 		if
-		:: Led -> append(leader, up, subject, NOBODY); spread(ALL)
+		:: Led -> append(leader, up, subjects, NOBODY); spread(ALL)
 		:: else
 		fi;
 		skip
 	}
 }
 
-/* Some voters go, and ten seconds pass. The leader excuses a voter only if no other is away. */
-inline lose(voters, lone) {
+/* Some voters go, and the leader has the time to excuse some of them. */
+inline lose(voters, excused) {
 	up = up & ~(voters);
 	recover();
 #ifndef NO_EXCUSAL
 	if
-	:: lone != NOBODY -> propose(lone)
+	:: excused -> propose(excused)
 	:: else
 	fi
 #endif
@@ -103,7 +106,7 @@ inline lose(voters, lone) {
 
 inline inFlight() {
 	pick(reached, ALL);
-	d_step { append(leader, 0, NOBODY, NOBODY); spread(reached); reached = 0 }
+	d_step { append(leader, 0, 0, NOBODY); spread(reached); reached = 0 }
 }
 
 inline reboot(voters, powerCut) {
@@ -130,34 +133,40 @@ active proctype cluster() {
 	choose(one, ALL);
 	d_step { start(); elect(one); skip }
 #if EVENT == 1
-	choose(one, ALL); lose(Bit(one), one); inFlight(); reboot(A & ~Bit(one), true);
+	choose(one, ALL); lose(Bit(one), Bit(one)); inFlight(); reboot(A & ~Bit(one), true);
 #elif EVENT == 2
-	choose(one, ALL); lose(Bit(one), one); inFlight(); reboot((B | C) & ~Bit(one), true);
+	choose(one, ALL); lose(Bit(one), Bit(one)); inFlight(); reboot((B | C) & ~Bit(one), true);
 #elif EVENT == 3
-	choose(one, ALL); lose(Bit(one), one); inFlight(); reboot(ALL & ~Bit(one), false);
+	choose(one, ALL); lose(Bit(one), Bit(one)); inFlight(); reboot(ALL & ~Bit(one), false);
 #elif EVENT == 4
-	lose(A, NOBODY); inFlight(); choose(one, B | C); reboot(Bit(one), false);
+	lose(A, 0); inFlight(); choose(one, B | C); reboot(Bit(one), false);
 #elif EVENT == 5
-	lose(A, NOBODY); inFlight(); choose(one, B | C); reboot(Bit(one), false); choose(two, A); reboot(A & ~Bit(two), true);
+	lose(A, 0); inFlight(); choose(one, B | C); reboot(Bit(one), false); choose(two, A); reboot(A & ~Bit(two), true);
 #elif EVENT == 6
 	inFlight(); up = B | C; choose(one, B | C); reboot(Bit(one), false);
 #elif EVENT == 7
-	lose(C, NOBODY); inFlight(); choose(one, A | B); choose(two, (A | B) & ~Bit(one)); reboot(Bit(one) | Bit(two), false);
+	lose(C, 0); inFlight(); choose(one, A | B); choose(two, (A | B) & ~Bit(one)); reboot(Bit(one) | Bit(two), false);
 #elif EVENT == 8
-	choose(one, ALL); lose(Bit(one), one); inFlight(); choose(two, ALL & ~Bit(one)); reboot(Bit(two), false);
+	choose(one, ALL); lose(Bit(one), Bit(one)); inFlight(); choose(two, ALL & ~Bit(one)); reboot(Bit(two), false);
 #elif EVENT == 9
-	choose(one, B | C); lose(Bit(one), one); inFlight(); up = B | C;
+	choose(one, B | C); lose(Bit(one), Bit(one)); inFlight(); up = B | C;
 #elif EVENT == 10
 	inFlight(); choose(one, B | C); up = ALL & ~Bit(one); reboot(A, true);
 #elif EVENT == 11
-	choose(one, B | C); lose(Bit(one), one); up = ALL;
+	choose(one, B | C); lose(Bit(one), Bit(one)); up = ALL;
 #ifndef NO_EXCUSAL
-	propose(one);
+	propose(Bit(one));
 #endif
 	inFlight(); up = B | C;
+#elif EVENT == 12
+	lose(A, A); inFlight(); choose(one, B | C); reboot(Bit(one), true);
+#elif EVENT == 13
+	lose(A, A); inFlight(); reboot(B | C, true);
+#elif EVENT == 14
+	lose(A, A); inFlight(); choose(one, B | C); up = ALL & ~Bit(one);
 #endif
 	recover();
-	propose(NOBODY);
+	propose(0);
 	d_step { /* an answer needs the attestations of a majority that are proven and not barred */
 		item = items; attesters = 0;
 		for (each : 0 .. N - 1) {

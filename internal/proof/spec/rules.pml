@@ -39,6 +39,13 @@
 #define ALL      (Bit(N) - 1)
 #define Size(m)  (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1) + ((m) >> 5 & 1) + ((m) >> 6 & 1))
 
+/* With PAIR, replica 0 stands for two voters that take every step together. Five that act apart are too many to search. */
+#ifdef PAIR
+#define Votes(m) (Size(m) + ((m) & 1))
+#else
+#define Votes(m) Size(m)
+#endif
+
 #if ITEMS < 8
 #define Set byte
 #else
@@ -71,6 +78,7 @@ typedef Voter {
 	Set named;      /* the rolls that name this boot */
 	Set doubted;    /* the rolls that name any boot of this voter as unproven */
 	Set about;      /* the excusals and readmissions of this voter */
+	Set excusals;   /* those that excuse */
 	Set gave;       /* the open items to which any boot of this voter gave a word that counts */
 	Set sure;       /* and gave it as proven or witnessed */
 	Witness elsewhere /* on its other machine */
@@ -86,8 +94,7 @@ Set path[ITEMS + 1];    /* an entry, with all before it */
 byte members[ITEMS + 1]; /* the membership as of each entry */
 byte former[ITEMS + 1];  /* for a change of voters, the membership before it */
 Set changes;            /* the entries that add or remove a voter */
-Set seats;              /* the entries that excuse or readmit one */
-Set excusals;           /* those that excuse */
+Set seats;              /* the entries that excuse or readmit any */
 Set open;               /* the items that still lack a quorum */
 Set compacted;          /* the items whose counter has replaced its committed log with a snapshot */
 byte era;               /* the first term of the history that a vouch began, or 0 */
@@ -125,8 +132,11 @@ inline start() {
 /* What the counter of an item may know to be committed. */
 #define Known(n) (known[termOf[n] - !IsEntry(n)])
 
+/* NO_x_EACH keeps rule x for the last voter, and forgets any further one that is excused. */
+#define Further(who) ((who) != N - 1)
+
 /* Rule 17: a snapshot carries all that the counter would have read from its log, so it loses nothing. */
-#if defined(NO_17_DOUBTS) || defined(NO_17_EXCUSALS) || defined(NO_17_READMISSIONS) || defined(NO_17_MEMBERS)
+#if defined(NO_17_DOUBTS) || defined(NO_17_EXCUSALS) || defined(NO_17_READMISSIONS) || defined(NO_17_MEMBERS) || defined(NO_17_EACH)
 #define LOSSY_SNAPSHOTS
 #endif
 #define Compacted(n) ((compacted >> (n) & 1) * Known(n))
@@ -136,11 +146,13 @@ inline start() {
 #define LostDoubts(n) 0
 #endif
 #if defined(NO_17_EXCUSALS)
-#define LostSeats(n) (Compacted(n) & excusals)
+#define LostSeats(who, n) (Compacted(n) & v[who].excusals)
+#elif defined(NO_17_EACH)
+#define LostSeats(who, n) (Further(who) * Compacted(n) & v[who].excusals)
 #elif defined(NO_17_READMISSIONS)
-#define LostSeats(n) (Compacted(n) & ~excusals)
+#define LostSeats(who, n) (Compacted(n) & ~v[who].excusals)
 #else
-#define LostSeats(n) 0
+#define LostSeats(who, n) 0
 #endif
 #ifdef NO_17_MEMBERS
 #define LostChanges(n) Compacted(n)
@@ -149,36 +161,45 @@ inline start() {
 #endif
 
 /* The excusals and readmissions of a voter that a log holds, as seen in a term. */
-#define About(who, log, t) (v[who].about & path[log] & ~(InNewEra(t) * voided))
+#ifdef NO_PARDON_ERA
+#define Pardoned(t) voided
+#else
+#define Pardoned(t) (InNewEra(t) * voided)
+#endif
+#define About(who, log, t) (v[who].about & path[log] & ~Pardoned(t))
 
 /* Rules 12 and 13, given the last entry about a voter. A waived voter counts as present while it is silent. */
-#define Excused (excusals & Bit(last))
+#define Excused(who) (v[who].excusals & Bit(last))
 #define Settled (Known(item) & Bit(last))
 #if defined(NO_12_APPEND)
-#define Barred (Excused && Settled || !Excused && !Settled)
+#define Barred(who) (Excused(who) && Settled || !Excused(who) && !Settled)
 #elif defined(NO_12_COMMIT)
-#define Barred Excused
+#define Barred(who) Excused(who)
 #elif defined(NO_12_VOTES)
-#define Barred ((Excused || !Settled) && IsEntry(item))
+#define Barred(who) ((Excused(who) || !Settled) && IsEntry(item))
 #elif defined(NO_12_ACKS)
-#define Barred ((Excused || !Settled) && !IsEntry(item))
+#define Barred(who) ((Excused(who) || !Settled) && !IsEntry(item))
+#elif defined(NO_12_EACH)
+#define Barred(who) ((Excused(who) || !Settled) && !Further(who))
+#elif defined(NO_12_TOGETHER)
+#define Barred(who) (Excused(who) || !Settled && !Further(who))
 #elif defined(NO_12_VOUCHED)
-#define Barred ((Excused || !Settled) && termOf[item] != era)
+#define Barred(who) ((Excused(who) || !Settled) && termOf[item] != era)
 #else
-#define Barred (Excused || !Settled)
+#define Barred(who) (Excused(who) || !Settled)
 #endif
 #if defined(NO_13_COMMIT)
-#define Waived Excused
+#define Waived(who) Excused(who)
 #elif defined(NO_13_APPEND)
-#define Waived (!Excused || Settled)
+#define Waived(who) (!Excused(who) || Settled)
 #else
-#define Waived (Excused && Settled)
+#define Waived(who) (Excused(who) && Settled)
 #endif
 
 inline seat(who) {
-	lastOf(About(who, logOf[item], termOf[item]) & ~LostSeats(item));
-	barred = last != 0 && Barred;
-	waived = last != 0 && Waived
+	lastOf(About(who, logOf[item], termOf[item]) & ~LostSeats(who, item));
+	barred = last != 0 && Barred(who);
+	waived = last != 0 && Waived(who)
 }
 
 /* Rule 11: whether this boot counts as proven to the counter of an item. */
@@ -278,7 +299,7 @@ inline takeOffice() {
 #endif
 
 /* Rule 3, in one membership. */
-#define Quorum(m) (2 * Size(trusted & (m)) > Size(m) || ((m) & ~present) == 0 && !Overridden(m))
+#define Quorum(m) (2 * Votes(trusted & (m)) > Votes(m) || ((m) & ~present) == 0 && !Overridden(m))
 
 /* Rule 14, while the log holds a change. AS_LIBRARY is the Raft library's rule: the former membership, until the counter applies the change. */
 #define Joint (Quorum(members[last]) && (Settled || Quorum(former[last])))
@@ -428,10 +449,10 @@ inline replicate(who, reign, upTo) {
 /*
  * A leader appends an entry. It is a roll for those of the given boots that are not proven. Those may be any, so
  * a leader is free to wait until a boot has answered a challenge (rule 11), if it neither names nor doubts it meanwhile. It may
- * also excuse a subject, or readmit one that is excused, and it may add or remove one voter.
+ * also excuse some subjects, and readmit those of them that are excused, and it may add or remove one voter.
  */
 #define Tip(leader) tip[v[leader].disk.term]
-inline append(leader, boots, subject, changed) {
+inline append(leader, boots, subjects, changed) {
 	items++; entries++;
 	termOf[items] = v[leader].disk.term; logOf[items] = items; open = open | Bit(items);
 	indexOf[items] = indexOf[Tip(leader)] + 1;
@@ -455,10 +476,10 @@ inline append(leader, boots, subject, changed) {
 		:: else
 		fi;
 		if
-		:: j == subject ->
+		:: (subjects) & Bit(j) ->
 			printf("  which excuses or readmits voter %d\n", j);
 			lastOf(About(j, items, termOf[items]));
-			excusals = excusals | (!Excused) << items;
+			v[j].excusals = v[j].excusals | (!Excused(j)) << items;
 			seats = seats | Bit(items); v[j].about = v[j].about | Bit(items)
 		:: else
 		fi

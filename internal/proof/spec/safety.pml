@@ -5,6 +5,7 @@
  *
  * A lost disk is empty, or is the one that a witness on another machine describes. With ANY_DISK it
  * may have any term, either vote, and any log that has existed, on any branch.
+ * With TOGETHER one entry may excuse and readmit any number of voters, and add or remove one besides.
  * SNAPSHOTS lets a replica install a snapshot. VOUCH lets one candidate begin a new era: the
  * operator's word is true unless MISTAKEN is defined, and with PARDON it also ends every excusal.
  */
@@ -52,9 +53,9 @@ inline shutDown(who, how) {
 
 /* Rule 16: sets fits if the old disks, with some more, are few enough. With MINORITY, half is too many. */
 #ifdef MINORITY
-#define Few(m) (2 * Size(voters & (m)) < Size(m))
+#define Few(m) (2 * Votes(voters & (m)) < Votes(m))
 #else
-#define Few(m) (2 * Size(voters & (m)) <= Size(m))
+#define Few(m) (2 * Votes(voters & (m)) <= Votes(m))
 #endif
 inline checkOld(more) {
 	voters = more;
@@ -80,22 +81,25 @@ inline countsAsOld(who) {
 }
 
 /* Rules 13 and 15: sets fits if a leader may append such an entry. */
-#define FewExcused(m) (2 * Size(voters & (m)) < Size(m))
-inline checkEntry(leader, subject, changed) {
+#define FewExcused(m) (2 * Votes(voters & (m)) < Votes(m))
+inline checkEntry(leader, subjects, changed) {
 	voters = 0; /* excused afterwards */
 	for (j : 0 .. N - 1) {
 		lastOf(About(j, Tip(leader), v[leader].disk.term));
-		voters = voters | ((Excused != 0) != (j == subject)) << j
+		voters = voters | ((Excused(j) != 0) != (subjects >> j & 1)) << j
 	}
 	next = (members[Tip(leader)] ^ Bit(changed)) & ALL;
 	lastOf(changes & path[Tip(leader)]);
 	total = last != 0 && !(known[v[leader].disk.term] & Bit(last)); /* a change is pending */
 	fits = next != 0;
+#ifdef PAIR
+	fits = fits && changed != 0;
+#endif
 #ifndef NO_15_ONE
 	fits = fits && (changed == NOBODY || !total);
 #endif
 #if defined(NO_15_EXCUSED)
-	fits = fits && (subject == NOBODY || FewExcused(members[Tip(leader)]))
+	fits = fits && (subjects == 0 || FewExcused(members[Tip(leader)]))
 #elif !defined(NO_13_MINORITY)
 	fits = fits && FewExcused(next) && FewExcused(members[Tip(leader)]) && (!total || FewExcused(former[last]))
 #endif
@@ -112,26 +116,32 @@ inline mayCompact() {
 	skip
 }
 
+#ifdef TOGETHER
+#define MayChangeWith(subjects) true
+#else
+#define MayChangeWith(subjects) (subjects == 0)
+#endif
+
 /* An ordinary candidate stays in its era, and needs an entry of a new era to campaign in it. */
 #define MayStand(who, t) (InNewEra(t) == InNewEra(v[who].disk.term) && InNewEra(t) == InNewEra(termOf[v[who].disk.log]))
 
 active proctype cluster() {
 	d_step {
 		start();
-#ifdef EXCUSED /* a head start: the first entry has excused this voter, and all hold it */
+#ifdef EXCUSED /* a head start: the first entry has excused these voters, a bit for each, and all hold it */
 		append(0, 0, EXCUSED, NOBODY);
 		for (total : 1 .. N - 1) { replicate(total, 1, 1) }
 		count();
 #endif
 #ifdef OVERRIDDEN /* a head start: voter 0 commits an entry and moves, and a mistaken vouch loses that entry */
-		append(0, 0, NOBODY, NOBODY); replicate(1, 1, 1); count();
+		append(0, 0, 0, NOBODY); replicate(1, 1, 1); count();
 		shutDown(0, MOVE); boot(0);
 		shutDown(1, POWER_CUT); copyDisk(v[1].disk, found.saved); v[1].old = true; boot(1);
 		beginEra(2, 2); vote(1, 2);
 #endif
 #ifdef OUTLIVED /* a head start: voter 0 still leads term 1, while the others commit in term 2, and come back on old disks */
 		stand(1, 2); vote(2, 1); count();
-		append(1, 0, NOBODY, NOBODY); replicate(2, 2, 2); count();
+		append(1, 0, 0, NOBODY); replicate(2, 2, 2); count();
 		for (total : 1 .. 2) { shutDown(total, POWER_CUT); copyDisk(v[total].disk, found.saved); v[total].old = true; boot(total) }
 		doubtful = 6;
 #endif
@@ -167,9 +177,13 @@ end:
 			:: MayVote(me, which) -> d_step { vote(me, which); skip }
 			:: else -> goto done
 			fi
-		:: v[me].leads && entries < ENTRIES -> /* it appends: other is excused or readmitted, choice added or removed */
-			other = (Size(seats >> 1) < EXCUSALS -> 0 : NOBODY); pick(other, NOBODY);
-			choice = (Size(changes >> 1) < CHANGES && other == NOBODY -> 0 : NOBODY); pick(choice, NOBODY);
+		:: v[me].leads && entries < ENTRIES -> /* it appends: those in other are excused or readmitted, and choice is added or removed */
+#ifdef TOGETHER
+			choice = (Size(seats >> 1) < EXCUSALS -> ALL : 0); pick(other, choice);
+#else
+			other = (Size(seats >> 1) < EXCUSALS -> 0 : NOBODY); pick(other, NOBODY); other = Bit(other) & ALL;
+#endif
+			choice = (Size(changes >> 1) < CHANGES && MayChangeWith(other) -> 0 : NOBODY); pick(choice, NOBODY);
 			pick(which, doubtful); mayCompact();
 			d_step {
 				checkEntry(me, other, choice);

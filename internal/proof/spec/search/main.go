@@ -34,6 +34,7 @@ var (
 	entries   = flag.Int("entries", 3, "entries in all, on every branch")
 	campaigns = flag.Int("campaigns", 2, "campaigns in all; term 1 has its leader from the start")
 	changes   = flag.Int("changes", 9, "how many of the entries may excuse or readmit")
+	excused   = flag.Int("excused", 0, "voters that are excused from the start")
 	movers    = flag.Int("movers", 0, "voters that may have a witness on another machine at once")
 	without   = flag.String("without", "", "a rule to remove, or OLD to allow one more old disk")
 	// -plain checks the search's shortcuts, -census counts violations, and -trace explains one. They are off because each takes more time or memory.
@@ -381,7 +382,7 @@ func (b *bucket) campaign(states []state, c campaign) {
 	}
 }
 
-// append adds an entry, which may excuse or readmit any one voter, present or not.
+// append adds an entry, which may excuse or readmit any one voter, present or not, or readmit all at once.
 func (b *bucket) append(states []state, term uint8) {
 	after := b.world
 	after.reigns[term].appended++
@@ -401,7 +402,7 @@ func (b *bucket) append(states []state, term uint8) {
 		}
 		return o
 	})
-	excused := func(v *voter) bool { return (v.about&b.path[parent]).size()%2 == 1 }
+	excused := func(v *voter) bool { return v.excusedIn(b.path[parent]) }
 	what := fmt.Sprintf("entry %v is appended after %v", e, parent)
 	for _, s := range states {
 		emit := func(n state) { to.add(n, origin{b, s, what}) }
@@ -419,6 +420,14 @@ func (b *bucket) append(states []state, term uint8) {
 				product(&choice, emit)
 				choice[i] = optionsOf(id).bystander
 			}
+		}
+		if made < *changes && b.count(s, excused) > 1 {
+			for i, id := range s.ids[:*voters] {
+				if excused(&b.voters[id]) {
+					choice[i] = optionsOf(id).subject
+				}
+			}
+			product(&choice, emit)
 		}
 	}
 }
@@ -464,7 +473,11 @@ func main() {
 	start.reigns[1].led = true
 	first := bucketOf(start)
 	first.id(voter{disk: disk{term: 1}})
-	first.add(state{}, origin{})
+	var all state
+	for i := range *excused {
+		all.ids[i] = first.id(voter{disk: disk{term: 1}, away: true})
+	}
+	first.add(all, origin{})
 	worlds := 0
 	for rank := range pending {
 		work := make(chan *bucket)

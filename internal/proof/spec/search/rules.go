@@ -18,7 +18,7 @@ import "math/bits"
 //   - Whatever is committed is known to all who are in that term or a later one.
 
 const (
-	maxVoters = 7
+	maxVoters = 9
 	maxTerms  = 5
 	perTerm   = 6
 )
@@ -101,6 +101,7 @@ const (
 type voter struct {
 	disk
 	unproven  bool
+	away      bool    // it is excused in the log that all begin with
 	old       bool    // its disk counts toward the minority
 	claim     uint8   // the commit of the witness under which this boot began, until it is proven
 	elsewhere witness // on the machine that it has left
@@ -182,13 +183,16 @@ type tally struct {
 	log  entry
 }
 
+// excusedIn reports whether some entries leave the voter excused.
+func (v *voter) excusedIn(log set) bool { return v.away != ((v.about&log).size()%2 == 1) }
+
 // seat is rules 12 and 13.
 func (f *facts) seat(v *voter, t tally) (barred, waived bool) {
 	about := v.about & f.path[t.log]
 	if about == 0 {
-		return false, false
+		return v.away, v.away
 	}
-	excused, settled := about.size()%2 == 1, about.last().set()&f.known[t.term] != 0
+	excused, settled := v.excusedIn(about), about.last().set()&f.known[t.term] != 0
 	barred, waived = excused || !settled, excused && settled
 	switch *without {
 	case "12_APPEND":
