@@ -23,10 +23,11 @@ import (
 
 // shelf is an archive, and the two processes that write it.
 type shelf struct {
-	folder    string // or a place in S3
-	archivers []*rig.Process
-	from      uint64 // it must hold every later index
-	history   string // in which from counts, if an override came before: a reader must then name it
+	credentials string
+	folder      string // or a place in S3
+	archivers   []*rig.Process
+	from        uint64 // it must hold every later index
+	history     string // in which from counts, if an override came before: a reader must then name it
 }
 
 func (a *audit) startArchive() *shelf { return a.startArchiveAt(must(os.MkdirTemp(*dir, "archive-"))) }
@@ -34,6 +35,7 @@ func (a *audit) startArchive() *shelf { return a.startArchiveAt(must(os.MkdirTem
 func (a *audit) startArchiveAt(place string) *shelf {
 	s := &shelf{folder: place}
 	_, credentials := a.admit("--archiver")
+	s.credentials = credentials
 	for n := range 2 {
 		p := a.Program(fmt.Sprint(credentials, ".archiver", n), a.Binary, "archive", "--to", s.folder, "--snapshot-every", "15s", "--credentials", credentials)
 		check(p.Start(2))

@@ -26,11 +26,13 @@ type audit struct {
 	replicas []*rig.Process
 	random   *rand.Rand
 	draws    *rand.Rand // the load's
+	deaths   *rand.Rand // which of them are silent
 	began    time.Time
 	template []byte
 	tokens   atomic.Uint64
 	highest  atomic.Uint64 // index answered
 	fed      uint64        // the feed has been followed through this index
+	removals int           // of voters, since the last rotation
 	stopPoll func()
 	stopLoad func()
 	backup   backup
@@ -50,7 +52,7 @@ type audit struct {
 func newAudit() *audit {
 	began := time.Now()
 	return &audit{
-		random: rand.New(rand.NewPCG(*seed, 0)), draws: rand.New(rand.NewPCG(*seed, 1)), began: began,
+		random: rand.New(rand.NewPCG(*seed, 0)), draws: rand.New(rand.NewPCG(*seed, 1)), deaths: rand.New(rand.NewPCG(*seed, 5)), began: began,
 		history: history.History{Began: began.UnixNano()},
 		modules: map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Process]int{}, unborn: map[logPlace]bool{},
 	}

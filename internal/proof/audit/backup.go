@@ -70,8 +70,10 @@ func (a *audit) restore() {
 	a.resendOld(a.history.Commands)
 
 	a.kill(0, 1, 2)
-	check(old[0].Start(2))
-	check(old[1].Start(2))
+	for i, r := range old[:2] {
+		a.Net.SetDead(i, false)
+		check(r.Start(2))
+	}
 	check(a.replicas[2].ReplaceDisk(old[2].Data()))
 	a.start(2)
 	a.did("old members", 0, 1, 2)

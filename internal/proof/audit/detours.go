@@ -22,7 +22,7 @@ func (a *audit) detour() {
 	for round := range 3 {
 		i := a.lineup()[1+a.random.IntN(len(voters)-1)]
 		a.slay(i)
-		check(a.replicas[i].Start(1))
+		a.boot(i, 1)
 		a.mustAnswer("a voter has restarted", i)
 		var sending sync.WaitGroup
 		stop := a.repeat(func(random *rand.Rand) {

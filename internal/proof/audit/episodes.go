@@ -49,6 +49,7 @@ var episodes = map[string]func(*audit){
 	"laggard": (*audit).laggard, "outcast": (*audit).outcast, "vanish": (*audit).vanish, "figurehead": (*audit).figurehead,
 	"premature": (*audit).premature, "echo": (*audit).echo, "haste": (*audit).haste, "linchpin": (*audit).linchpin, "folders": (*audit).folders,
 	"skew": (*audit).skew, "gamble": (*audit).gamble, "quarrel": (*audit).quarrel, "squall": (*audit).squall, "fright": (*audit).fright,
+	"silence": (*audit).silence, "impatience": (*audit).impatience,
 	"sidedoor": (*audit).sideDoor, "canopy": (*audit).canopy, "mildew": (*audit).mildew, "taint": (*audit).taint,
 }
 
@@ -57,6 +58,13 @@ var open = map[string]func(*audit){"reboot": (*audit).reboot, "relapse": (*audit
 
 // demanding episodes need more than the rest: versitygw, or an idle machine. They too run only when they are named.
 var demanding = map[string]func(*audit){"bucket": (*audit).bucket, "stopwatch": (*audit).stopwatch}
+
+// amongNine are the episodes of a run with nine voters. Most others count on there being seven.
+var amongNine = map[string]func(*audit){
+	"spare": (*audit).spare, "silence": (*audit).silence, "impatience": (*audit).impatience, "tumult": (*audit).tumult,
+	"crash": (*audit).crash, "blackout": (*audit).blackout, "pause": (*audit).pause, "partition": (*audit).partition,
+	"rolling": (*audit).rolling, "stammer": (*audit).stammer, "margin": (*audit).margin,
+}
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.
 func (a *audit) runEpisodes(list []string, length time.Duration) {

@@ -16,11 +16,17 @@ const patience = 90 * time.Second
 
 // Replicas go by their places in the roster. A run of upgrades has no observers, and a remote cluster brings its own.
 var (
-	roster    = mesh.Names[:]
+	roster    = mesh.Names
 	voters    = []int{0, 1, 2, 3, 4, 5, 6}
 	observers = []int{7, 8, 9, 10, 11}
 	members   = slices.Concat(voters, observers)
 )
+
+func seatNine() {
+	mesh.SeatNine()
+	roster, voters, observers = mesh.Names, []int{0, 1, 2, 3, 4, 5, 6, 7, 8}, []int{9, 10, 11, 12, 13}
+	members = slices.Concat(voters, observers)
+}
 
 func names(replicas []int) (list []string) {
 	for _, i := range replicas {
@@ -50,9 +56,9 @@ func (a *audit) lineup() []int {
 	return order
 }
 
-// minority returns one to three replicas, more often than not with the leader.
+// minority returns one to three replicas, or four of nine, more often than not with the leader.
 func (a *audit) minority() []int {
-	return a.lineup()[a.random.IntN(3)/2:][:min(1+a.random.IntN(4), 3)]
+	return a.lineup()[a.random.IntN(3)/2:][:min(1+a.random.IntN(mesh.Size/2+1), mesh.Size/2)]
 }
 
 // linger waits for a random time below the limit.
@@ -63,8 +69,14 @@ func (a *audit) linger(limit time.Duration) {
 func (a *audit) start(replicas ...int) {
 	a.say("  start %v", names(replicas))
 	for _, i := range replicas {
-		check(a.replicas[i].Start(1 + a.random.IntN(4)))
+		a.boot(i, 1+a.random.IntN(4))
 	}
+}
+
+// boot starts one replica on so many cores.
+func (a *audit) boot(replica, cores int) {
+	a.Net.SetDead(replica, false)
+	check(a.replicas[replica].Start(cores))
 }
 
 func (a *audit) signal(fault string, signal syscall.Signal, replicas ...int) {
@@ -90,7 +102,28 @@ func (a *audit) processes(replicas []int) (list []*rig.Process) {
 }
 
 // kill cuts the power, so that voters lose their witnesses and cannot tell whether their disks are old.
+// About half of the machines die in silence, as real ones do.
 func (a *audit) kill(replicas ...int) {
+	for _, i := range replicas {
+		if a.deaths.IntN(2) == 0 {
+			a.Net.SetDead(i, true)
+			a.did("hush", i)
+		}
+	}
+	a.killAloud(replicas...)
+}
+
+// killInSilence is a kill of which the other voters see no sign.
+func (a *audit) killInSilence(replicas ...int) {
+	for _, i := range replicas {
+		a.Net.SetDead(i, true)
+	}
+	a.did("hush", replicas...)
+	a.killAloud(replicas...)
+}
+
+// killAloud is a kill that lets the others see the connections close.
+func (a *audit) killAloud(replicas ...int) {
 	check(rig.PowerCut(a.processes(replicas)...))
 	a.did("kill", replicas...)
 }

@@ -24,6 +24,7 @@ var (
 	upgrades = flag.Int("upgrades", 0, "in place of faults, run this many upgrades in a row")
 	changes  = flag.Int("changes", 0, "in place of the episodes, change the binaries and the level, and then the voters this many times")
 	cluster  = flag.String("cluster", "", "start and harm nothing: audit the running cluster whose caller/ and operator/ are in this folder")
+	size     = flag.Int("voters", 7, "7, or 9 for the episodes that suit three voters to a site")
 	rate     = flag.Int("rate", 1500, "commands a second")
 	accounts = flag.Int("accounts", 20_000, "accounts to open")
 	commit   = flag.String("commit", "HEAD", "the commit to build")
@@ -39,6 +40,12 @@ func main() {
 	log.SetFlags(log.Ltime | log.Lmicroseconds)
 	if *rate < 100 {
 		log.Fatal("-rate must be at least 100, or no load would be sent")
+	}
+	if *size == 9 && *changes == 0 && *cluster == "" {
+		seatNine()
+		episodes = amongNine
+	} else if *size != 7 {
+		log.Fatal("-voters must be 7, or else 9 without -changes and -cluster")
 	}
 	if *dir == "" {
 		*dir = must(os.MkdirTemp("", "audit-"))

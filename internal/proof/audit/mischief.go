@@ -284,7 +284,7 @@ func (a *audit) garble() {
 func (a *audit) bloat() {
 	victim, body := a.lineup()[1], `{"account":[`+strings.Repeat(`{"":0},`, 149_000)+`{}]}`
 	a.slay(victim) // for a fresh peak
-	check(a.replicas[victim].Start(4))
+	a.boot(victim, 4)
 	a.mustAnswer("a voter has restarted", victim)
 	pid := a.status(victim).PID
 	peak := func() (kilobytes int) {

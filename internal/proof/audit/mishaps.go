@@ -127,7 +127,7 @@ func (a *audit) resendInto(frozen, doors []int, length time.Duration) {
 func (a *audit) laggard() {
 	i := a.lineup()[1]
 	a.slay(i)
-	check(a.replicas[i].Start(1))
+	a.boot(i, 1)
 	a.mustAnswer("a voter has restarted", i)
 	var sending sync.WaitGroup
 	stop := a.repeat(func(random *rand.Rand) {

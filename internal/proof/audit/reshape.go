@@ -62,9 +62,11 @@ func (a *audit) reshape(times int) {
 	a.say("episode levels")
 	a.levels()
 	shelf := a.startArchive()
+	check(os.Symlink(shelf.credentials, filepath.Join(a.home, "archiver"))) // so that a rotation renews them
 	harms := map[string]func(change){"reshape": a.harmChange, "haunt": a.haunt, "apprentice": a.apprentice, "decay": a.decay, "interregnum": a.interregnum}
 	plan := slices.Repeat([]string{"reshape", "reshape", "haunt"}, times)[:times]
 	for _, name := range append(plan, slices.Repeat([]string{"apprentice", "decay", "interregnum"}, 3)...) {
+		a.makeRoomForARemoval(shelf)
 		c := a.planChange()
 		a.copyDisks(voters...)
 		a.say("episode %s: %v, of %v", name, c.args[1:3], names(voters))
@@ -159,6 +161,53 @@ func (a *audit) regroup(edit func()) {
 	a.stopPoll, a.stopLoad = a.poll(), a.startLoad()
 }
 
+// reach connects the callers to the next place in the roster.
+func (k *callers) reach(place client.Replica) {
+	conn := dial(place.Address, tlsConfig(k.home+"/caller", k.home+"/caller"))
+	k.places, k.conns, k.stubs = append(k.places, place), append(k.conns, conn), append(k.stubs, api.NewRulebookClient(conn))
+}
+
+// makeRoomForARemoval rotates the credentials after every third removal. Until then, the next must be refused.
+func (a *audit) makeRoomForARemoval(shelf *shelf) {
+	if a.removals < 3 {
+		return
+	}
+	a.removals = 0
+	removal := membership.Change{Step: membership.Remove, Member: membership.Member{Name: roster[voters[0]]}, Force: true}
+	if _, err := a.operator.ChangeVoters(context.Background(), removal); err == nil || !strings.Contains(err.Error(), "rulebook rotate") {
+		a.fail("voters", "a fourth removal under one authority got: %v", err)
+	}
+	a.did("rotate")
+	check(a.cli(nil, "voters", "--dir", a.home))
+	a.regroup(func() {
+		members = slices.Concat(voters, observers)
+		for _, step := range []string{"trust", "switch", "retire"} {
+			must(a.Run("rotate", step, "--dir", a.home))
+		}
+		a.terminate(members...)
+		for _, archiver := range shelf.archivers {
+			a.bounce("archive", archiver)
+		}
+		a.start(members...)
+		a.reconnect()
+	})
+	a.mustRecover("a rotation")
+}
+
+// reconnect has the callers read their credentials again. Their file lacks the removed voters, which keep their places in the roster.
+func (a *audit) reconnect() {
+	former := a.callers
+	former.close()
+	a.callers = connect(a.home)
+	for _, conn := range a.conns {
+		conn.Close()
+	}
+	a.deadline, a.places, a.conns, a.stubs = former.deadline, nil, nil, nil
+	for _, place := range former.places {
+		a.reach(place)
+	}
+}
+
 // change is one run of `rulebook voters`. Each of in and out has one replica or none.
 type change struct {
 	args    []string
@@ -182,8 +231,7 @@ func (a *audit) planChange() (c change) {
 	a.regroup(func() {
 		if verb != "remove" {
 			i, s := a.seat(fmt.Sprint("abc"[a.random.IntN(3):][:1], len(roster)))
-			conn := dial(s.Address, tlsConfig(a.home+"/caller", a.home+"/caller"))
-			a.places, a.conns, a.stubs = append(a.places, client.Replica{Address: s.Address}), append(a.conns, conn), append(a.stubs, api.NewRulebookClient(conn))
+			a.reach(client.Replica{Address: s.Address})
 			c.in, c.args = []int{i}, append(c.args, s.Place)
 		}
 		members = slices.Concat(voters, c.in, observers)
@@ -370,6 +418,7 @@ func (a *audit) haunt(c change) {
 // mustHaveChanged requires every member to list exactly the new voters, the removed one to stop for good, and the first clients still to be served.
 func (a *audit) mustHaveChanged(c change) {
 	voters = without(slices.Concat(voters, c.in), c.out...)
+	a.removals += len(c.out)
 	a.mustRecover("a change of voters")
 	want := slices.Sorted(slices.Values(names(voters)))
 	for _, i := range slices.Concat(voters, observers) {

@@ -112,7 +112,7 @@ func (a *audit) mustRunActive(replicas ...int) {
 
 func (a *audit) startSmall(replicas ...int) {
 	for _, i := range replicas {
-		check(a.replicas[i].Start(1))
+		a.boot(i, 1)
 	}
 }
 

@@ -34,15 +34,15 @@ func (a *audit) restarts() {
 	a.mustSucceed(wait)
 }
 
-// mustExcuse waits until the others say that they would get over a power cut without a voter that is away.
-func (a *audit) mustExcuse(away int) {
+// mustExcuse waits until the others say that they would get over a power cut without some voters that are away.
+func (a *audit) mustExcuse(away ...int) {
 	if !eventually(patience/2, func() bool {
-		return !slices.ContainsFunc(others([]int{away}), func(i int) bool {
+		return !slices.ContainsFunc(others(away), func(i int) bool {
 			s := a.account(i)
-			return !slices.Contains(s.Excused, roster[away]) || s.Margin == nil || !s.Margin.PowerCut
+			return !slices.Equal(s.Excused, names(away)) || s.Margin == nil || !s.Margin.PowerCut
 		})
 	}) {
-		a.fail("excusal", "%s alone is away, and is not excused", roster[away])
+		a.fail("excusal", "only %v are away, and they are not excused", names(away))
 	}
 }
 
@@ -51,7 +51,7 @@ func (a *audit) mustExcuse(away int) {
 func (a *audit) excusal() {
 	order := a.lineup()
 	away, forgetful, ignorant := order[0], order[1:4], order[4:]
-	a.kill(away)
+	a.killAloud(away)
 	a.mustExcuse(away)
 	a.copyDisks(order[1:]...)
 	for old := range 2 {

@@ -1,4 +1,4 @@
-// Package mesh is the audit's arrangement of the rig: seven voters and five observers,
+// Package mesh is the audit's arrangement of the rig: seven or nine voters and five observers,
 // with a link between each two that can be cut or slowed in either direction.
 package mesh
 
@@ -8,27 +8,36 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"example.com/rulebook/internal/proof/rig"
 )
 
 // Size is the number of voters. Members counts the observers too, which come after them.
-const Size, Members = 7, 12
+var Size, Members = 7, 12
+
+const mostVoters, mostMembers = 9, 14
 
 // Guest is the end of a link at which clients are.
-const Guest = Members
+const Guest = mostMembers
 
 // Names start with the replica's site. Site D has no voter, so its observers must feed one another.
-var Names = [Members]string{"a1", "a2", "a3", "b1", "b2", "c1", "c2", "ao", "co", "do1", "do2", "do3"}
+var Names = []string{"a1", "a2", "a3", "b1", "b2", "c1", "c2", "ao", "co", "do1", "do2", "do3"}
+
+// SeatNine gives each site three voters. It must come before any mesh is made.
+func SeatNine() {
+	Names = slices.Concat([]string{"a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"}, Names[Size:])
+	Size, Members = mostVoters, mostMembers
+}
 
 // Mesh is the machines and the network. Clusters are made on it.
 type Mesh struct {
 	*rig.Workshop
 	Net    Network
 	ports  []int // for clients, and then for peers
-	routes [Members][Size]string
-	doors  [Members]string
+	routes [mostMembers][mostVoters]string
+	doors  [mostMembers]string
 	gates  gates
 }
 

@@ -14,6 +14,7 @@ const places = 64
 // Bytes that meet a cut wait, as they would in TCP, so they arrive late when it heals.
 type Network struct {
 	ways  [places][places]wan.Direction
+	dead  [places]bool
 	mu    sync.Mutex
 	links [places][]*wan.Link // by who dials them
 }
@@ -32,6 +33,24 @@ func (n *Network) link(from, to int, target string) (string, error) {
 
 // Cut stops what from sends to to.
 func (n *Network) Cut(from, to int) { n.ways[from][to].Cut() }
+
+// SetDead says whether a replica's machine has died in silence. The others then see no connection close, and none refused.
+func (n *Network) SetDead(replica int, dead bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.dead[replica] == dead {
+		return
+	}
+	n.dead[replica] = dead
+	change := (*wan.Direction).Revive
+	if dead {
+		change = (*wan.Direction).Die
+	}
+	for other := range places {
+		change(&n.ways[replica][other])
+		change(&n.ways[other][replica])
+	}
+}
 
 // Lag delays what from sends to to.
 func (n *Network) Lag(from, to int, by time.Duration) { n.ways[from][to].Lag(by) }

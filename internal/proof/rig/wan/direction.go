@@ -9,11 +9,25 @@ import (
 // Unlike a cut of a whole Link, its cut lets new connections open, and holds only what is said on them.
 type Direction struct {
 	cut          atomic.Bool
+	dead         atomic.Int32 // of its two ends
 	lag, carried atomic.Int64
 }
 
 // Cut holds all bytes, and every close, until Mend.
 func (d *Direction) Cut() { d.cut.Store(true) }
+
+// Die holds all bytes, every close and every refusal, whatever is mended, until Revive has been called as often.
+func (d *Direction) Die() { d.dead.Add(1) }
+
+// Revive undoes one Die.
+func (d *Direction) Revive() { d.dead.Add(-1) }
+
+// awaitLife returns once neither end is dead.
+func (d *Direction) awaitLife() {
+	for d != nil && d.dead.Load() > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
 
 // Lag makes each read of up to 64 KiB wait its turn for so long. So it limits the rate too.
 func (d *Direction) Lag(by time.Duration) { d.lag.Store(int64(by)) }
@@ -36,5 +50,6 @@ func (d *Direction) pass(size int) {
 	for d.cut.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
+	d.awaitLife()
 	d.carried.Add(int64(size))
 }

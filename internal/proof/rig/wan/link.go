@@ -123,6 +123,7 @@ func (l *Link) connect(near net.Conn) {
 	time.Sleep(l.route.RoundTrip) // TCP's own handshake
 	far, err := net.Dial("tcp", l.route.To)
 	if err != nil {
+		l.route.Back.awaitLife()
 		return
 	}
 	defer far.Close()
