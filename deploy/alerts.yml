@@ -22,6 +22,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "After a wide power cut, the cluster would wait for the voters that are away. `rulebook status` says which restarts are safe."}
 
+      - alert: RulebookVoterLongExcused
+        expr: max(rulebook_excused_voters and rulebook_serving == 1) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "A voter has been excused for an hour, and could not help to form a majority if it returned. Bring it back, or replace its machine."}
+
       - alert: RulebookReplicaHalted
         expr: rulebook_halted == 1
         labels: {severity: page}

@@ -30,6 +30,19 @@ tests:
         exp_samples: [{labels: '{alertname="RulebookPowerCutWouldStop"}', value: 1}]
       - {eval_time: 12m, expr: 'ALERTS', exp_samples: []}
 
+  - name: a voter is excused for over an hour, and is readmitted while it still catches up
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x80}
+      - {series: 'rulebook_excused_voters{instance="a1"}', values: 1x69 0x10}
+      - {series: 'rulebook_excused_voters{instance="c2"}', values: _x69 1x10}
+    promql_expr_test:
+      - {eval_time: 55m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
+      - eval_time: 65m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookVoterLongExcused"}', value: 1}]
+      - {eval_time: 75m, expr: 'ALERTS', exp_samples: []}
+
   - name: new rules fail calls, and the cluster is overloaded
     interval: 15s
     input_series:

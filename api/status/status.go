@@ -65,6 +65,8 @@ type Status struct {
 	Margin *Margin `json:"margin,omitempty"`
 	// Excused are voters that the others do without. They count again once they have returned and been readmitted.
 	Excused []string `json:"excused,omitempty"`
+	// Patience is how long a voter may be silent before the leader excuses it.
+	Patience voters.Patience `json:"patience,omitzero"`
 
 	// History names the sequence of commands that Index counts in. It changes only with an override or a restore.
 	History string `json:"history"`
@@ -130,6 +132,8 @@ type Status struct {
 	Authorities []string `json:"authorities,omitempty"`
 	// Revoked are the names that it turns away, and would after a restart.
 	Revoked []string `json:"revoked,omitempty"`
+	// RemovedWithKeys are the voters that were removed since the credentials were last rotated. After three, no other can be.
+	RemovedWithKeys []string `json:"removed_with_keys,omitempty"`
 	// Orders are the signed promotions and removals in its state.
 	Orders []Order `json:"orders,omitempty"`
 	// Relays are the calls that observers may pass on. It is empty in an old cluster that has no list, where they may pass on any.

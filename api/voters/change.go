@@ -117,16 +117,21 @@ type Tolerance struct {
 	Spare  int `json:"spare"`
 	// Fatal is a site whose loss would stop them, if there is one.
 	Fatal string `json:"fatal_site,omitempty"`
+	// BeyondSite is how many more they can lose after any one site.
+	BeyondSite int `json:"spare_beyond_a_site,omitempty"`
 }
 
 // ToleranceOf takes the members that vote.
 func ToleranceOf(voters []Member) Tolerance {
 	t, at := Tolerance{Voters: len(voters), Spare: max(len(voters)-1, 0) / 2}, map[string]int{}
+	largest := 0
 	for _, m := range voters {
 		if at[m.Site]++; at[m.Site] > t.Spare && t.Fatal == "" {
 			t.Fatal = m.Site
 		}
+		largest = max(largest, at[m.Site])
 	}
+	t.BeyondSite = max(t.Spare-largest, 0)
 	return t
 }
 
@@ -138,6 +143,8 @@ func (t Tolerance) String() string {
 		return "It stops if any voter is lost. Three voters could lose one."
 	case t.Fatal != "":
 		return fmt.Sprintf("%s, but stops if site %s is lost.", text, t.Fatal)
+	case t.BeyondSite > 0:
+		return fmt.Sprintf("%s, or any one site and %d more.", text, t.BeyondSite)
 	}
 	return text + ", or any one site."
 }

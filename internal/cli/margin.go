@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
 )
 
 // showMargin says how many more failures the cluster can take, and which restarts.
@@ -17,6 +18,7 @@ func showMargin(w io.Writer, s *client.Status) {
 	if len(s.Excused) > 0 {
 		fmt.Fprintf(w, "Excused while away, and readmitted on return: %s\n", strings.Join(s.Excused, ", "))
 	}
+	showRemovals(w, s.RemovedWithKeys)
 	m := s.Margin
 	if m == nil || len(m.Restart) == 1 {
 		return
@@ -42,6 +44,18 @@ func showMargin(w io.Writer, s *client.Status) {
 	}
 	if !m.PowerCut {
 		fmt.Fprintln(w, "After a power cut that left no majority running, the cluster would wait for the missing voters.")
+	}
+	if s.Patience != 0 && (!m.PowerCut || len(s.Excused) > 0) {
+		showPatience(w, s.Patience)
+	}
+}
+
+// showRemovals says how many more voters may be removed.
+func showRemovals(w io.Writer, removed []string) {
+	if err := cluster.CheckRemovals(removed); err != nil {
+		fmt.Fprintf(w, "No more voters can be removed or moved: %v.\n", err)
+	} else if len(removed) > 0 {
+		fmt.Fprintf(w, "Removed, with keys that are still good: %s. After %d more, the credentials must be rotated.\n", strings.Join(removed, ", "), cluster.MostRemovals-len(removed))
 	}
 }
 

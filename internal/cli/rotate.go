@@ -22,7 +22,7 @@ type rotateCommand struct {
 func (*rotateCommand) Help() string {
 	return `Each step rewrites ca.pem, cert.pem and key.pem in every credentials folder in DIR. Hand those out, and restart the replicas one at a time, and the callers, before the next step. The cluster serves throughout.
 
-Whoever has no folder in DIR is shut out by the last step. That is how a voter's key, or the authority's, is replaced. Any other name is ended sooner with ` + "`rulebook revoke`" + `.
+Whoever has no folder in DIR is shut out by the last step, and so is each voter that DIR/cluster.json lists as removed. That is how a voter's key, or the authority's, is replaced. Any other name is ended sooner with ` + "`rulebook revoke`" + `.
 
 	rulebook rotate trust --dir prod    # everyone trusts a new authority too
 	rulebook rotate switch --dir prod   # everyone is signed by it

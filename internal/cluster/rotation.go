@@ -140,6 +140,9 @@ func findHolders(dir string, cluster File) (holders []holder, err error) {
 		if h.Member, err = (&Credentials{File: cluster}).holder(certificates[0]); err != nil {
 			return nil, fmt.Errorf("%s: %w", h.folder, err)
 		}
+		if h.Role == Voter && cluster.Removed(h.Name) {
+			continue // its key must end with the old authority
+		}
 		if h.file, err = Load(filepath.Join(h.folder, FileName)); err != nil {
 			return nil, err
 		}

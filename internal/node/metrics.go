@@ -29,6 +29,7 @@ var readings = []struct {
 		func(s *status.Status) uint64 { return flag(orZero(s.Margin).Restart[s.Name] == status.Serves) }},
 	{"survives_power_cut", gauge, "1 if this voter serves, and the voters that are up would recover from a power cut by themselves.",
 		func(s *status.Status) uint64 { return flag(orZero(s.Margin).PowerCut) }},
+	{"excused_voters", gauge, "The voters that the others do without, and that cannot help to form a majority.", func(s *status.Status) uint64 { return uint64(len(s.Excused)) }},
 	{"term", gauge, "The Raft term, which rises with each election.", func(s *status.Status) uint64 { return s.Term }},
 	{"forks_total", counter, "The times that its results or its memory went wrong.", func(s *status.Status) uint64 { return s.Forks }},
 	{"index", gauge, "The last command that a majority has attested.", func(s *status.Status) uint64 { return s.Index }},

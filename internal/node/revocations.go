@@ -60,6 +60,9 @@ func (n *Node) Revocations() *cluster.Revocations { return &n.revoked.Revocation
 // describeOrders says who signed the state's orders, whose signatures were checked before they were logged.
 // It raises an alarm for a promotion that a revocation has made void. One that a rotation has voided lives on in the voter's certificate.
 func (n *Node) describeOrders(s *status.Status, catalog *machine.Catalog) {
+	if n.credentials != nil {
+		s.RemovedWithKeys = n.credentials.RemovedWithKeys(catalog.Voters, catalog.NeverVoted)
+	}
 	for _, o := range catalog.Voters.Orders {
 		certificate, err := x509.ParseCertificate(o.Certificate)
 		if err != nil {

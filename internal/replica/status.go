@@ -56,6 +56,7 @@ func (r *Replica) Status() status.Status {
 		}
 		own.Probation, own.Schedule = probationOf(s), scheduleOf(s)
 		own.Quotas, own.Relays = s.Usage.Quotas(&s.Catalog.Limits), s.Catalog.Relays
+		own.Patience = patienceOf(s.Catalog)
 		for _, q := range own.Quotas {
 			if alarm := q.Alarm(); alarm != "" {
 				own.Alarms = append(own.Alarms, alarm)

@@ -52,7 +52,7 @@ func statusOf(r *api.Refusal) (int, codes.Code) {
 		return http.StatusServiceUnavailable, codes.Unavailable
 	}
 	switch r.Code {
-	case api.CodeBadRequest, protocol.BadArguments, protocol.BadChunk, protocol.BadRelays, protocol.DeadlineTooFar:
+	case api.CodeBadRequest, protocol.BadArguments, protocol.BadChunk, protocol.BadPatience, protocol.BadRelays, protocol.DeadlineTooFar:
 		return http.StatusBadRequest, codes.InvalidArgument
 	case api.CodeForbidden, protocol.Revoked:
 		return http.StatusForbidden, codes.PermissionDenied

@@ -32,7 +32,11 @@ func rules(t testing.TB) *Rules {
 func TestSeeds(t *testing.T) { search(t, Run) }
 
 func search(t *testing.T, run func(*Rules, uint64, io.Writer) (Stats, error)) {
-	r, count := rules(t), *seeds
+	searchAtMost(t, *seeds, run)
+}
+
+func searchAtMost(t *testing.T, count uint64, run func(*Rules, uint64, io.Writer) (Stats, error)) {
+	r := rules(t)
 	if testing.Short() {
 		count = min(count, 16)
 	}

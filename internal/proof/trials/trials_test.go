@@ -38,6 +38,13 @@ func TestFailoverOverHTTP(t *testing.T) {
 	drilltest.MustPass(t, file, result, err)
 }
 
+// The simulator holds these two gaps to a second, since here they depend on the machine.
+func TestNineVotersLoseASiteAndThenTheNextLeader(t *testing.T) {
+	file := drilltest.Read(t, "testdata/nine-voters.json")
+	result, err := drill.Run(t.Context(), drill.Options{File: file, Voters: 9, Progress: t.Output()})
+	drilltest.MustPass(t, file, result, err)
+}
+
 func TestTheFeedIsWhatTheClientsWereTold(t *testing.T) {
 	file := drilltest.Read(t, "testdata/feed.json")
 	result, err := drill.Run(t.Context(), drill.Options{File: file, Progress: t.Output()})

@@ -35,6 +35,8 @@ const (
 	// Late is a hold-up that is worth telling of, and making up for.
 	Late      = 4 * consensus.TickInterval
 	mostSlack = 100 // ticks
+	// longStall is a lease, and wakingTicks the time to read what has arrived during one.
+	longStall, wakingTicks = 20 * consensus.TickInterval, 5
 )
 
 // Loop counts ticks. Timeouts are in ticks because those that were missed are
@@ -46,6 +48,7 @@ type Loop struct {
 	leastSlack   int
 	ticks, slack int
 	tickedAt     time.Duration
+	wakingUntil  int // tick: see JustWoke
 	gap, delay   time.Duration
 }
 
@@ -61,6 +64,9 @@ func (l *Loop) Tick() (gap time.Duration) {
 	if l.delay -= l.delay / mostSlack; l.ticks > 0 {
 		l.gap, l.delay = gap, max(l.delay, min(gap, Late)-consensus.TickInterval)
 	}
+	if gap >= longStall && l.ticks > 0 {
+		l.wakingUntil = l.ticks + wakingTicks
+	}
 	if l.ticks++; gap > Late && l.ticks > 1 {
 		l.slack = min(l.slack+int(2*(gap-Late)/consensus.TickInterval), mostSlack)
 	} else if l.ticks%10 == 0 {
@@ -71,6 +77,9 @@ func (l *Loop) Tick() (gap time.Duration) {
 
 // Ticks returns how many there have been.
 func (l *Loop) Ticks() int { return l.ticks }
+
+// JustWoke reports whether this process has stood still, so that a packet which it reads now may be a lease old.
+func (l *Loop) JustWoke() bool { return l.Elapsed()-l.tickedAt >= longStall || l.ticks < l.wakingUntil }
 
 // Gap returns the time between the last two.
 func (l *Loop) Gap() time.Duration { return l.gap }

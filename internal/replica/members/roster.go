@@ -54,7 +54,8 @@ type Report struct {
 
 	Raises bool `json:",omitempty"` // its release serves at no level below 3, and raises a cluster to that. Releases before 1.3.0 leave it out
 
-	Endings []uint64 `json:",omitempty"` // the boots that it knows to have ended
+	Endings []uint64      `json:",omitempty"` // the boots that it knows to have ended
+	Waivers consensus.Set `json:",omitempty"` // the excused voters that its disk does without. Releases before 1.3.0 leave it out
 
 	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow
 
