@@ -24,9 +24,14 @@ func init() {
 	// outlast-keys waits until every receipt so far has expired, so the audit must not send those commands again.
 	verbs["outlast-keys"] = func(s *story, _ line) {
 		s.runFor(10 * time.Minute)
-		for _, r := range s.requests {
-			r.ID = machine.ID{}
-		}
+		s.forgetKeys()
+	}
+}
+
+// forgetKeys keeps the audit from sending any command so far again.
+func (s *story) forgetKeys() {
+	for _, r := range s.requests {
+		r.ID = machine.ID{}
 	}
 }
 

@@ -127,7 +127,7 @@ type downtime struct {
 
 func (d downtime) String() string {
 	yearly := func(total time.Duration) float64 { return total.Minutes() / float64(*years) }
-	return fmt.Sprintf("%d spells, %d waits beside a majority. Minutes a year: %.1f without a majority, and %.1f waiting, or %.2f with an operator",
+	return fmt.Sprintf("%d spells, %d waits beside a majority. Minutes a year: %.1f without a majority, and %.2f waiting, or %.2f with an operator",
 		d.spells, d.waits, yearly(d.noMajority), yearly(d.waiting), yearly(d.untilVouched))
 }
 
@@ -195,7 +195,10 @@ func (s *story) liveThrough(spell []outage, patience voters.Patience, total *dow
 	var waited time.Duration
 	for i, at := range times[:len(times)-1] {
 		lasts, connected := times[i+1]-at, s.enact(spell, at)
-		s.runFor(min(max(lasts/speed, leastStage), longestStage))
+		s.runFor(leastStage)
+		for left := min(lasts/speed, longestStage) - leastStage; left > 0 && !s.excusesJust(s.voters()-connected); left -= leastStage {
+			s.runFor(min(left, leastStage))
+		}
 		switch {
 		case connected < s.majority():
 			total.noMajority += lasts
@@ -204,6 +207,9 @@ func (s *story) liveThrough(spell []outage, patience voters.Patience, total *dow
 		}
 	}
 	s.enact(spell, times[len(times)-1])
+	if s.now > 4*time.Minute { // The first keys are about to expire. The final balances still show any loss.
+		s.forgetKeys()
+	}
 	s.audit()
 	if total.spells++; waited > 0 {
 		total.waits++
@@ -260,6 +266,17 @@ func (s *story) inflict(harm harm, h *host) {
 		h.crash()
 		h.swapDisk(image{blank: true})
 	}
+}
+
+// excusesJust reports whether a voter that serves has excused so many, and waits for no other. More time would change nothing.
+func (s *story) excusesJust(away int) bool {
+	return slices.ContainsFunc(s.machines[1:], func(h *host) bool {
+		if h.boot == nil {
+			return false
+		}
+		said := h.boot.replica.Status()
+		return said.Margin != nil && said.Margin.PowerCut && len(said.Excused) == away
+	})
 }
 
 // answersAPing gives the cluster a few seconds to answer at any replica.
