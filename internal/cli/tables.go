@@ -65,10 +65,14 @@ func (c *tablesCommand) drop(ctx context.Context, cluster *client.Client) error 
 		if at < 0 {
 			return "", true, err
 		}
-		return fmt.Sprintf("dropping   %s left", counted(tables[at].Rows, "row")), false, nil
+		o, err := cluster.Outlook(ctx)
+		if o.Migration != nil && o.Migration.Paused {
+			err = errors.New("the sweep is paused, until `rulebook migration resume`")
+		}
+		return fmt.Sprintf("dropping   %s left", counted(tables[at].Rows, "row")), false, err
 	})
 	if err != nil {
-		return partlyDone{fmt.Errorf("%w. The cluster goes on dropping %s: see `rulebook tables`", err, c.Table)}
+		return partlyDone{fmt.Errorf("%w. The drop of %s has begun, and the cluster will finish it: see `rulebook tables`", err, c.Table)}
 	}
 	return nil
 }

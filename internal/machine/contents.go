@@ -80,14 +80,14 @@ type Scan struct {
 	Now   int64
 	Most  int  // it stops soon after it has found so many
 	Again bool // it begins afresh, with those too that earlier scans have found
-	Keys  bool // it returns the keys, to be woken
+	Keys  bool // it counts only those that a wake could move on, and returns their keys
 }
 
 // Found is the result of a Scan.
 type Found struct {
-	Due  int
-	Keys [][]byte // of those, all that a wake could move on
-	More bool     // it stopped before it had found all
+	Keys   [][]byte
+	Enough bool // it found as many as it was asked for
+	More   bool // it stopped before it had found all
 }
 
 // Scan finds each entry once for each time at which it is due, the longest overdue first.
@@ -98,12 +98,16 @@ func (m *Machine) Scan(s Scan) (found Found) {
 	if m.followRetries(); s.Again {
 		m.table.Reopen()
 	}
-	m.table.Scan(s.Now, s.Most, scanEffort, func(r table.Record) {
-		if found.Due++; s.Keys && m.MayWake(r) {
+	m.table.Scan(s.Now, scanEffort, func(r table.Record) bool {
+		if !s.Keys {
+			s.Most--
+		} else if m.MayWake(r) {
+			s.Most--
 			found.Keys = append(found.Keys, bytes.Clone(r.Key))
 		}
+		return s.Most <= 0
 	})
 	_, next := m.table.Due()
-	found.More = next <= s.Now
+	found.Enough, found.More = s.Most <= 0, next <= s.Now
 	return found
 }

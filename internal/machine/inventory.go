@@ -59,21 +59,17 @@ func (c *Catalog) DescribeTimers(contents *Contents, now int64) *status.Timers {
 		return nil
 	}
 	all := &status.Timers{Paused: c.TimersPaused, LagSeconds: time.Duration(now - min(contents.Earliest, now)).Seconds(), Timers: []status.Timer{}}
-	for id, t := range c.Timers {
-		// A name that has moved to another table has two ids.
-		at := slices.IndexFunc(all.Timers, func(other status.Timer) bool { return other.Name == t.Name })
-		if at < 0 {
-			_, declared := c.Active().Description.Timer(t.Name)
-			at, all.Timers = len(all.Timers), append(all.Timers, status.Timer{Name: t.Name, Undeclared: !declared})
-		}
-		c.countTimers(&all.Timers[at], uint8(id), contents)
+	for id := range c.Timers {
+		all.Timers = append(all.Timers, c.countTimers(uint8(id), contents))
 	}
 	return all
 }
 
-func (c *Catalog) countTimers(sum *status.Timer, id uint8, contents *Contents) {
+func (c *Catalog) countTimers(id uint8, contents *Contents) status.Timer {
+	_, declared := c.Active().Description.Timer(c.Timers[id].Name)
+	sum := status.Timer{Name: c.Timers[id].Name, Undeclared: !declared}
 	if int(id) < len(contents.Timers) {
-		sum.Set += uint64(contents.Timers[id])
+		sum.Set = uint64(contents.Timers[id])
 	}
 	for _, w := range contents.Waiting {
 		switch {
@@ -84,6 +80,7 @@ func (c *Catalog) countTimers(sum *status.Timer, id uint8, contents *Contents) {
 			sum.Waiting += uint64(w.Timers)
 		}
 	}
+	return sum
 }
 
 // StuckTimers returns a few of the timers that DescribeTimers counts as failed or waiting, from a place in the table that is 0 at first.

@@ -17,7 +17,7 @@ func (r *voting) background(now time.Duration) (wait time.Duration) {
 	if r.mayWake(now) {
 		wakes = upgrade.WakePace{Term: r.raft.Term(), Rate: r.plan.Steps}
 	}
-	if r.runsJob() {
+	if r.sweepRunsSteps() {
 		wakes.Rate /= 2
 		sweep = min(sweep, r.plan.Steps-min(r.waker.Rate(now), wakes.Rate))
 	}
@@ -27,17 +27,23 @@ func (r *voting) background(now time.Duration) (wait time.Duration) {
 	return loop.Sooner(wait, r.wake(now, wakes, r.plan.Gap))
 }
 
-// mayWake waits until a new leader has executed the wakes that the last one ordered.
+// mayWake waits until a new leader has executed the wakes that the last one ordered. Wakes write, so they stop when writes are refused for want of memory.
 func (r *voting) mayWake(now time.Duration) bool {
-	if !r.raft.Leads() || !r.serving() {
+	if !r.raft.Leads() || !r.serving() || r.advice.Memory().Full {
 		return false
 	}
 	head := r.applier.Head()
 	return head.Term == r.raft.Term() && !head.Catalog.TimersPaused && !head.Catalog.Holds(r.clock.AgreedAt(now))
 }
 
-func (r *voting) runsJob() bool {
-	return r.sweeping() && r.applier.Head().Catalog.Migration.Kind == machine.RunningJob
+// sweepRunsSteps reports whether it runs a job, or the timers that were overdue when its pass began.
+func (r *voting) sweepRunsSteps() bool {
+	if !r.sweeping() {
+		return false
+	}
+	head := r.applier.Head()
+	pass := head.Catalog.Migration
+	return pass.Kind == machine.RunningJob || head.Contents.Earliest < pass.StartedAt
 }
 
 // wake runs the waker, which only scans if the pace is zero.

@@ -107,11 +107,11 @@ func (t *Table) Due() (earliest, next int64) {
 }
 
 // Scan offers some entries that are due by now, the longest overdue first. It offers an entry once for each
-// time at which it is due, until Reopen. It stops soon after it has offered so many, or has spent the effort of reading
+// time at which it is due, until Reopen. It stops soon after offer has had enough, or it has spent the effort of reading
 // so many small records. No write may be pending, and offer must neither use the table nor keep the record.
-func (t *Table) Scan(now int64, most, effort int, offer func(Record)) {
+func (t *Table) Scan(now int64, effort int, offer func(Record) (enough bool)) {
 	t.refineHints()
-	for most > 0 && effort > 0 {
+	for enough := false; !enough && effort > 0; {
 		i, next := t.hints.soonest()
 		if next > now || next == entry.Never {
 			break
@@ -128,8 +128,7 @@ func (t *Table) Scan(now int64, most, effort int, offer func(Record)) {
 			r.owed++
 			r.offered, b.oldest = max(r.offered, is.due), min(b.oldest, is.due)
 			if is.due > offered {
-				offer(stored)
-				most--
+				enough = offer(stored)
 			}
 		})
 		t.hints.ranges[i] = r
@@ -192,6 +191,9 @@ func (t *Table) visitRange(i int, visit func(Record, *entry.Entry)) (effort int)
 		slots := t.slotsBetween(&room, p, uint32(next), min(last, p.Span().Last()))
 		prefetchTimers(t.pool, slots)
 		for _, s := range slots {
+			if !headOf(t.pool, s).holdsBody(t.pool) {
+				continue // the next snapshot finds the damage
+			}
 			b := read(t.pool, s, &t.scratch)
 			effort += 1 + len(b)/smallRecord
 			if e := t.open(b); e != nil {

@@ -93,11 +93,13 @@ func (m *timed) reload() {
 }
 
 func (m *timed) scan(most, effort int) {
-	m.table.Scan(m.now, most, effort, func(r Record) {
+	m.table.Scan(m.now, effort, func(r Record) bool {
 		key := r.Key
 		if m.offered[string(key)] = m.due(m.entries[string(key)]); m.offered[string(key)] > m.now {
 			m.Fatalf("%s was offered before it was due", key)
 		}
+		most--
+		return most <= 0
 	})
 }
 
@@ -203,7 +205,10 @@ func TestAnEntryIsOfferedOnceForEachTimeThatItIsDue(t *testing.T) {
 	table := New(1, 0)
 	defer table.Close()
 	offers := func(now int64) (keys []string) {
-		table.Scan(now, math.MaxInt, math.MaxInt, func(r Record) { keys = append(keys, string(r.Key)) })
+		table.Scan(now, math.MaxInt, func(r Record) bool {
+			keys = append(keys, string(r.Key))
+			return false
+		})
 		return keys
 	}
 	for i := 1; i <= entries; i++ { // the table, and its hints, grow meanwhile
@@ -238,7 +243,7 @@ func BenchmarkScan(b *testing.B) {
 			for b.Loop() {
 				table.Reopen()
 				for now := range instants {
-					table.Scan(int64(now+1), math.MaxInt, math.MaxInt, func(Record) {})
+					table.Scan(int64(now+1), math.MaxInt, func(Record) bool { return false })
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*entries), "ns/timer")

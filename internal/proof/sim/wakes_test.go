@@ -215,6 +215,17 @@ func TestWakesAndAJobShareOneCap(t *testing.T) {
 	})
 }
 
+func TestAMigrationRunsOverdueTimersAtThePaceOfSteps(t *testing.T) {
+	inClub(t, func(c club) {
+		c.backlog(5000)
+		c.activate(rewritten, machine.Command{})
+		if c.runFor(200 * time.Millisecond); c.status().Timers.Timers[0].Set < 2500 {
+			t.Errorf("it has left %+v", c.status().Timers)
+		}
+		c.expect(2*time.Second, 0, status.Timer{}, false)
+	})
+}
+
 func TestAWaitingTimerIsWokenOnlyByAVersionThatHasIt(t *testing.T) {
 	inClub(t, func(c club) {
 		c.activate(broken, machine.Command{})

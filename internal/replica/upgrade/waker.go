@@ -134,7 +134,7 @@ func (w *Waker) scan(logged int64, rate float64, batchGap time.Duration) (wait t
 	w.scanning, w.again, w.nextScan = true, false, began+scanEvery
 	w.Entries.Scan(s, func(found machine.Found) {
 		w.scanning, w.behind = false, found.More
-		if found.More && found.Due < s.Most { // they are scattered, so it takes more slices to find as many
+		if found.More && !found.Enough { // they are scattered, so it takes more slices to find as many
 			w.nextScan = began + batchGap
 		}
 		if setting == w.setting {
