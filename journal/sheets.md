@@ -25,7 +25,7 @@ Three replicas and the command line shared three busy cores. One run each, with 
 | 1,000,000 | 5.1 s | under 0.1 s |
 
 `BenchmarkLongest` looks up a million different numbers from inside the rules, among prefixes of nine lengths, and checks every sum: 277 ns at 50,000 rows, 586 at 500,000 and 830 at a million.
-The floor is about 100 ns to leave the guest and place a row. The rest grows with the misses of the cache. A sheet with many more lengths of key costs more, and fuel is charged for each.
+The floor is about 100 ns, which a record's get takes to leave the guest and place a row. The rest grows with the misses of the cache. A sheet with many more lengths of key costs more, and fuel is charged for each.
 
 ## Files
 

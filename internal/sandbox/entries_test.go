@@ -145,6 +145,9 @@ func TestBothEnginesUseAnEntryAlike(t *testing.T) {
 }
 
 func TestPartsNeedOnlyTheLeanForm(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles a program of its own")
+	}
 	load := rulesProgram("testdata/parts", sandbox.Options{})
 	p, c, e := must(load())(t), newCaller(t, load), &oneEntry{}
 	for _, what := range []string{"price", "clear", "add"} {
@@ -157,6 +160,9 @@ func TestPartsNeedOnlyTheLeanForm(t *testing.T) {
 	}
 	if p.NeedsWhole() || len(e.events) != 3 {
 		t.Errorf("needed the whole form: %v; events: %v", p.NeedsWhole(), e.events)
+	}
+	if must(c.RunJob(0, []byte("k"), c.orderOf("add around a goroutine", 1), 1, e))(t); !p.NeedsWhole() || len(e.events) != 5 {
+		t.Errorf("a step that must begin again did so: %v; events: %v", p.NeedsWhole(), e.events)
 	}
 }
 

@@ -98,6 +98,7 @@ export function showRehearsal(plan) {
   show("rehearsal",
     heading("Last rehearsal", pill(tones[plan.outcome] ?? "warn", plan.outcome)),
     row(h("b", `${rules(plan.active)} → ${plan.next.label}`), faint(date(plan.time))),
+    (plan.sheets ?? []).map((s) => row(`Sheet ${s.name}`, `${count(s.added.count)} added, ${count(s.removed.count)} removed, ${count(s.changed.count)} changed`)),
     row("Records tried", records.sampled < records.total
       ? `a sample of ${portion(records.sampled_share)}: ${count(records.sampled)} of ${count(records.total)}` : `all ${count(records.total)}`),
     records.converts && row("Records converted", [count(records.sampled - records.stuck), records.stuck > 0 && toned("bad", `, ${count(records.stuck)} stuck`)]),
