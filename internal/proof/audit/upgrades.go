@@ -86,6 +86,10 @@ func (a *audit) submit(m *module, options client.UpgradeOptions, phase client.Ph
 	if options.Probation == nil && m.Flaw != "faulty" {
 		options.Probation = &lenient
 	}
+	if options.Probation != &lenient {
+		// The episodes raise these methods' failures on purpose, to check the limit on all failures. A jump would end the probation before it.
+		options.ExpectRise = []string{"settle", "trap"}
+	}
 	m.terms, m.due = *cmp.Or(options.Probation, &usual), options.At
 	go func() {
 		defer close(done)
