@@ -54,6 +54,9 @@ func (m *Machine) startJob(c *Command) {
 	case c.JobID == "" || len(c.JobID) > MaxJobID:
 		m.refuse(protocol.BadArguments, "a job needs an id of 1 to %d bytes, so that it never runs twice", MaxJobID)
 		return
+	case c.Replaces != 0 && c.Replaces != active.Number:
+		m.refuse(protocol.WrongPredecessor, "the job was meant for version %d, and version %d has become active; nothing was started, so ask again", c.Replaces, active.Number)
+		return
 	case !found:
 		m.refuse(protocol.UnknownJob, "version %d has no job %.64q", active.Number, c.Name)
 		return

@@ -110,11 +110,11 @@ func (s *service) StartJob(ctx context.Context, r *api.JobRequest) (*api.SteerRe
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	args, refusal := jobArguments(catalog, r)
+	job, refusal := jobCommand(catalog, r)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	return s.steer(ctx, machine.Command{Kind: machine.Job, Name: r.Name, JobID: r.JobId, Args: args}, r.Id, r.Deadline)
+	return s.steer(ctx, *job, r.Id, r.Deadline)
 }
 
 // checkJobID refuses an id that looks like another, and so would run a job a second time.
@@ -125,8 +125,8 @@ func checkJobID(id string) *api.Refusal {
 	return nil
 }
 
-// jobArguments encodes them for the active version, or for that of the run which the request repeats.
-func jobArguments(catalog *machine.Catalog, r *api.JobRequest) ([]byte, *api.Refusal) {
+// jobCommand encodes the arguments for the active version, or for that of the run which the request repeats.
+func jobCommand(catalog *machine.Catalog, r *api.JobRequest) (*machine.Command, *api.Refusal) {
 	v := catalog.Active()
 	if at := slices.IndexFunc(catalog.Jobs, func(j machine.JobRun) bool { return j.ID == r.JobId && j.Name == r.Name }); at >= 0 {
 		v = &catalog.Versions[catalog.Jobs[at].Version-1]
@@ -139,7 +139,7 @@ func jobArguments(catalog *machine.Catalog, r *api.JobRequest) ([]byte, *api.Ref
 	if err != nil {
 		return nil, refuse(protocol.BadArguments, "job %s, in version %d: %v. No job was started", r.Name, v.Number, err)
 	}
-	return args, nil
+	return &machine.Command{Kind: machine.Job, Name: r.Name, JobID: r.JobId, Args: args, Replaces: v.Number}, nil
 }
 
 func (s *service) DropTable(ctx context.Context, r *api.DropRequest) (*api.SteerReply, error) {

@@ -226,6 +226,19 @@ func TestAMigrationRunsOverdueTimersAtThePaceOfSteps(t *testing.T) {
 	})
 }
 
+// Another version could read other values from the same bytes.
+func TestAJobStartsOnlyUnderTheVersionThatItsArgumentsWereEncodedFor(t *testing.T) {
+	inClub(t, func(c club) {
+		job := &request{Command: c.gift()}
+		job.Replaces = 1
+		c.activate(dear, machine.Command{})
+		c.issue(job, true, func() {})
+		if c.runFor(time.Second); job.receipt.Reason != protocol.WrongPredecessor || c.status().Job != nil {
+			t.Errorf("it got %+v", job.receipt)
+		}
+	})
+}
+
 func TestAWaitingTimerIsWokenOnlyByAVersionThatHasIt(t *testing.T) {
 	inClub(t, func(c club) {
 		c.activate(broken, machine.Command{})
