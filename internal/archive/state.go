@@ -147,7 +147,7 @@ func CheckSnapshot(file io.Reader) (held Point, unconverted uint64, err error) {
 	active := listing.Catalog.Active()
 	err = listing.Read(func(records []table.Record) error {
 		for i := range records {
-			if records[i].Layout != active.Description.Layout {
+			if listing.Catalog.AwaitsPass(records[i].Layout) {
 				unconverted++
 			}
 		}
