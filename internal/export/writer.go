@@ -116,7 +116,7 @@ func (w *writer) line(ctx context.Context, r table.Record) error {
 	if settled.Stuck != nil {
 		return w.stuck(&settled)
 	}
-	if w.converts(r, &settled) {
+	if w.catalog.AwaitsPass(r.Layout) && w.catalog.Migration.Kind == machine.Converting {
 		w.tally.Converted++
 	}
 	if w.text, err = w.printer.AppendEntry(w.text, settled.Entry, settled.Record.Layout); err != nil {
@@ -143,11 +143,6 @@ func (w *writer) settle(ctx context.Context, r table.Record) (machine.Settled, e
 		}
 		r.Layout, r.Value = settled.Record.Layout, bytes.Clone(settled.Record.Value)
 	}
-}
-
-func (w *writer) converts(stored table.Record, settled *machine.Settled) bool {
-	g := w.catalog.Migration
-	return g != nil && g.Kind == machine.Converting && entry.Stamp(stored.Layout) != entry.Stamp(settled.Record.Layout)
 }
 
 // stuck ends the line of an entry whose steps await a repair. What it holds meanwhile goes under

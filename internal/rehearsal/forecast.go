@@ -100,7 +100,7 @@ func (v *future) begin(r table.Record) error {
 
 // hasSteps reports whether the entry has a timer, or awaits a job.
 func (v *future) hasSteps() bool {
-	return len(v.entry.Timers) > 0 || exists(v.first) && entry.Stamp(v.first.Layout) != entry.Stamp(v.Stamp)
+	return len(v.entry.Timers) > 0 || exists(v.first) && v.AwaitsPass(v.first.Layout)
 }
 
 // fails reports whether a step has failed in the forecast, or had before it.

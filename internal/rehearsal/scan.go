@@ -9,7 +9,6 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/schema"
 )
@@ -137,7 +136,7 @@ func (j *job) read(ctx context.Context, stripes int, work, inOrder chan<- *chunk
 		}
 	}
 	j.scene.Records.Scan(stripes, func(r table.Record) bool {
-		if repaired := repairs && entry.Stamp(r.Layout) == entry.Stamp(j.catalog.Stamp); !repaired && k.add(r) {
+		if repaired := repairs && !j.catalog.AwaitsPass(r.Layout); !repaired && k.add(r) {
 			send()
 		}
 		select {

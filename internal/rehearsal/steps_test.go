@@ -163,3 +163,38 @@ func TestAJobsDryRun(t *testing.T) {
 		}
 	}
 }
+
+func TestATimerThatRunsEverySecondIsCutShort(t *testing.T) {
+	found := subscribers(t, day, "mercury", "north").rehearse(t, "v1", Request{}).Timers
+	wantText(t, fmt.Sprint(found.Keys, found.CutShort, found.Differ, found.Steps), "2 1 0 [{timer:renew 66 66 0 0 []}]")
+}
+
+// Whatever is under way, the same rules must come to the same under both courses.
+func TestARehearsalBesideAPassOrAScheduleFindsNoFalseDifference(t *testing.T) {
+	for _, c := range []struct {
+		beside, rules string
+		repair        bool
+		steps         string
+	}{
+		{"a job", "v1", false, "[{timer:renew 4 4 0 0 []}]"},
+		{"a job", "v1", true, "[{job:goodwill 1 1 0 0 []} {timer:renew 4 4 0 0 []}]"},
+		{"a migration", "split", false, "[{timer:renew 4 4 0 0 []}]"},
+		{"a migration", "split", true, "[{timer:renew 0 2 0 0 []}]"},
+		{"a schedule", "v1", false, "[{timer:renew 4 4 0 0 []}]"},
+	} {
+		l := subscribers(t, day, "north", "south")
+		command := machine.Command{Kind: machine.Activate, Module: l.stageModule(plansModule(c.rules)), Replaces: 1}
+		switch c.beside {
+		case "a job":
+			command = machine.Command{Kind: machine.Job, Name: "goodwill", JobID: "1", Args: []byte{8, 10}}
+		case "a schedule":
+			command.At = l.Time() + 3600e9
+		}
+		l.apply(command)
+		l.apply(l.call("pay", `{"account": "north", "amount": 60}`))
+		p := l.rehearse(t, c.rules, Request{Repair: c.repair})
+		if w := p.Commands.Writes; w.Compared != 1 || w.Differ > 0 || w.Events[0].Differ > 0 || p.Timers.Differ > 0 || fmt.Sprint(p.Timers.Steps) != c.steps {
+			t.Errorf("%+v: got %s, with %+v", c, findings(p), p.Timers)
+		}
+	}
+}

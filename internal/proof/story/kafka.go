@@ -75,8 +75,12 @@ func delivered(ts *testscript.TestScript, _ bool, args []string) {
 			var w struct {
 				Index uint64
 				Keys  []string
+				Steps []struct{ Key string }
 			}
 			ts.Check(json.Unmarshal(r.Value, &w))
+			for _, step := range w.Steps {
+				w.Keys = append(w.Keys, step.Key)
+			}
 			key, line := string(r.Key), string(r.Value)+"\n"
 			partition, known := partitions[key]
 			switch partitions[key] = r.Partition; {
@@ -99,4 +103,67 @@ func delivered(ts *testscript.TestScript, _ bool, args []string) {
 		}
 	}
 	fmt.Fprintf(ts.Stdout(), "%d writes, %d repeats\n", len(lines), repeats)
+}
+
+// announced ADDRESS TOPIC FILE waits until a topic of events holds all those in a file of the feed. A consumer that drops
+// repeats as docs/feed.md says must then have had each key's events once, in their order, and no others.
+func announced(ts *testscript.TestScript, _ bool, args []string) {
+	want, got, missing := notices{}, notices{}, 0
+	for text := range strings.Lines(ts.ReadFile(args[2])) {
+		var line struct {
+			emitter
+			Index uint64
+			Steps []emitter
+		}
+		ts.Check(json.Unmarshal([]byte(text), &line))
+		for _, by := range append(line.Steps, line.emitter) {
+			for _, n := range by.Events {
+				want.add(notice{line.Index, cmp.Or(by.Key, n.Key), by.Time, n.Name, n.Value})
+				missing++
+			}
+		}
+	}
+	fmt.Fprintf(ts.Stdout(), "%d events\n", missing)
+	consumer, err := kgo.NewClient(kgo.SeedBrokers(args[0]), kgo.ConsumeTopics(args[1]))
+	ts.Check(err)
+	defer consumer.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	for highest := (map[string]string{}); missing > 0 && ctx.Err() == nil; {
+		for r := range consumer.PollFetches(ctx).RecordsAll() {
+			var n notice
+			if ts.Check(json.Unmarshal(r.Value, &n)); n.Key != string(r.Key) {
+				ts.Fatalf("%s has the key %q", r.Value, r.Key)
+			}
+			if order := string(r.Headers[1].Value); order > highest[n.Key] {
+				highest[n.Key] = order
+				got.add(n)
+				missing--
+			}
+		}
+	}
+	for key := range want {
+		if got[key] != want[key] || missing != 0 {
+			ts.Fatalf("with %d events missing, the key %q has had\n%sand not\n%s", missing, key, got[key], want[key])
+		}
+	}
+}
+
+// An emitter is a write or a step.
+type emitter struct {
+	Key, Time string
+	Events    []notice
+}
+
+type notice struct {
+	Index           uint64
+	Key, Time, Name string
+	Value           json.RawMessage
+}
+
+// notices has a line for each event, by key.
+type notices map[string]string
+
+func (all notices) add(n notice) {
+	all[n.Key] += fmt.Sprintf("%d %s %s %s\n", n.Index, n.Time, n.Name, n.Value)
 }
