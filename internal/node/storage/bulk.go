@@ -36,7 +36,7 @@ const (
 // syncingWriter syncs after every write, so that a sync of the log never finds more ahead of it than
 // one unit, or what the disk takes in syncTime. It works one write behind its caller, who prepares the next meanwhile.
 type syncingWriter struct {
-	dir              folder
+	root             folder
 	file             vfs.File
 	offset           int64 // of filling
 	units            int   // in the next write
@@ -49,8 +49,8 @@ type written struct {
 	err   error
 }
 
-func newSyncingWriter(dir folder, file vfs.File, offset int64) *syncingWriter {
-	w := &syncingWriter{dir: dir, file: file, offset: offset, units: 1, result: make(chan written, 1)}
+func newSyncingWriter(root folder, file vfs.File, offset int64) *syncingWriter {
+	w := &syncingWriter{root: root, file: file, offset: offset, units: 1, result: make(chan written, 1)}
 	w.result <- written{}
 	return w
 }
@@ -85,7 +85,7 @@ func (w *syncingWriter) put(data []byte, offset int64) {
 	began := time.Now()
 	bypassCache(w.file, offset%bulkUnit == 0 && len(data)%bulkUnit == 0)
 	err := orThroughCache(w.file, func() error {
-		if !w.dir.takes(int64(len(data))) {
+		if !w.root.makeRoom(int64(len(data))) {
 			return errNoRoom
 		}
 		if _, err := w.file.WriteAt(data, offset); err != nil {

@@ -152,7 +152,7 @@ func (d *Disk) load(root folder, id Identity, log *slog.Logger, tableSize int) (
 		return err
 	}
 	root.remove(probeName)
-	root.spendReserve()
+	root.makeRoom(0) // less may do
 	if d.shelf, err = openShelf(root, log); err != nil {
 		return err
 	}

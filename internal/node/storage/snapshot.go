@@ -93,7 +93,7 @@ func (s *shelf) write(ctx context.Context, meta consensus.SnapshotMeta, state io
 	if err != nil {
 		return Snapshot{}, err
 	}
-	w := newSyncingWriter(s.dir, file, 0)
+	w := newSyncingWriter(s.root, file, 0)
 	end, err := encodeSnapshot(ctx, w, meta, state, pace)
 	snapshot := Snapshot{meta, end.offset, end.name()}
 	if err = cmp.Or(err, w.close(), context.Cause(ctx)); err == nil {

@@ -73,7 +73,7 @@ func (d *Disk) Space() status.Disk {
 // KeepReserve sets the reserve aside, if there is room to spare. It waits until the log is
 // that large itself: a replica with less has nothing to shed, and would only fill the disk again.
 func (d *Disk) KeepReserve(space status.Disk) {
-	if space.Total == 0 || space.Reserve > 0 || space.Log < space.Slack() || space.Free < 3*space.Slack() {
+	if space.Total == 0 || space.Reserve > 0 || space.Log < space.Slack() || !d.root.takes(space.Slack()) {
 		return
 	}
 	file, err := d.root.create(reserveName)
@@ -82,11 +82,13 @@ func (d *Disk) KeepReserve(space status.Disk) {
 	}
 }
 
-// spendReserve frees it, if the volume is full.
-func (f folder) spendReserve() {
-	if !f.takes(0) {
-		f.remove(reserveName)
+// makeRoom is takes, for a disk's root. It gives up the reserve if it must: for a start, or for a snapshot, which lets the log shrink.
+func (f folder) makeRoom(bytes int64) bool {
+	if f.takes(bytes) {
+		return true
 	}
+	f.remove(reserveName)
+	return f.takes(bytes)
 }
 
 // Failure returns the error after which nothing more is written to the log, or nil.
@@ -95,8 +97,7 @@ func (d *Disk) Failure() error { return d.log.fuse.err() }
 // HasRoomAgain reports whether a disk that was full is worth opening again.
 // It really writes, since a quota or a thin volume may refuse room that seems to be free.
 func (d *Disk) HasRoomAgain() bool {
-	d.root.spendReserve()
-	if !d.root.takes(0) {
+	if !d.root.makeRoom(0) {
 		return false
 	}
 	file, err := d.root.create(probeName)

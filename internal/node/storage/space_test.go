@@ -95,7 +95,7 @@ func TestASnapshotLeavesTheLastRoomToTheLog(t *testing.T) {
 	mustBeLatest(t, d, s, data)
 }
 
-func TestTheReserveIsSpentOnlyByAStartOnAFullDisk(t *testing.T) {
+func TestTheReserveIsKeptForAStartOrASnapshotOnAFullDisk(t *testing.T) {
 	fs := &sized{filling{FS: vfs.NewMem()}}
 	fs.free.Store(500 << 20)
 	d := openTiny(t, fs)
@@ -114,6 +114,14 @@ func TestTheReserveIsSpentOnlyByAStartOnAFullDisk(t *testing.T) {
 	d.KeepReserve(space)
 	mustReserve(32 << 20)
 	fs.free.Store(0)
+	mustReserve(0)
+
+	fs.free.Store(500 << 20)
+	d.KeepReserve(space)
+	mustReserve(32 << 20)
+	fs.free.Store(0)
+	d.WriteSnapshot(t.Context(), consensus.SnapshotMeta{}, bytes.NewReader(nil))
+	fs.free.Store(500 << 20)
 	mustReserve(0)
 	check(t, d.Close())
 }

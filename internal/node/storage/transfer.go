@@ -147,7 +147,7 @@ func (s *shelf) fetch(ctx context.Context, peer io.ReadWriter, order uint64) (Sn
 		return Snapshot{}, err
 	}
 	have := soundPrefix(ctx, file, snapshot.Size)
-	w := newSyncingWriter(s.dir, file, have.offset)
+	w := newSyncingWriter(s.root, file, have.offset)
 	if err = s.dir.sync(); err == nil {
 		err = receive(ctx, peer, w, have, snapshot.Size)
 	}

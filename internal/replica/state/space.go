@@ -66,5 +66,5 @@ func (s *Snapshots) pressed() bool {
 		return false
 	}
 	space := k.Space()
-	return k.Trimmer.after(s.onDisk.Index) > uint64(space.Stretch()/2) && space.Free >= space.NextSnapshot()+space.Floor()
+	return k.Trimmer.after(s.onDisk.Index) > uint64(space.Stretch()/2) && space.Free+space.Reserve >= space.NextSnapshot()+space.Floor()
 }
