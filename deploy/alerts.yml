@@ -40,7 +40,7 @@ groups:
 
       - alert: RulebookRefusingCalls
         expr: >
-          sum by (code) (rate(rulebook_refusals_total{code=~"overloaded|receipts_full|state_full|memory_full|record_stuck"}[1m]))
+          sum by (code) (rate(rulebook_refusals_total{code=~"overloaded|receipts_full|state_full|memory_full|disk_full|record_stuck"}[1m]))
           > 0.001 * scalar(sum(rate(rulebook_commands_total[1m])))
         for: 2m
         labels: {severity: page}
@@ -50,6 +50,17 @@ groups:
         expr: max by (quota) (rulebook_quota_used_bytes / rulebook_quota_limit_bytes) >= 0.85
         labels: {severity: page}
         annotations: {summary: "The quota of {{ $labels.quota }} is {{ $value | humanizePercentage }} full. Raise it with `rulebook quotas`, before calls are refused."}
+
+      - alert: RulebookDiskShort
+        expr: rulebook_disk_needed_bytes / rulebook_disk_room_bytes >= 0.75
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} needs {{ $value | humanizePercentage }} of its room on the disk. Enlarge the volume, before new records are refused at 90%."}
+
+      - alert: RulebookMemoryShort
+        # It looks back, since a replica that was killed is no longer scraped.
+        expr: max_over_time(rulebook_memory_used_bytes[5m]) / max_over_time(rulebook_memory_limit_bytes[5m]) >= 0.85
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its memory. Give it more, before it is killed."}
 
       - alert: RulebookArchiveBehind
         # One replica that has not heard from the archiver is no reason to wake anyone.

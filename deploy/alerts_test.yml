@@ -1,6 +1,23 @@
 # promtool test rules alerts_test.yml
 rule_files: [alerts.yml]
 tests:
+  - name: a disk and then the memory run short
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x9}
+      - {series: 'rulebook_disk_room_bytes{instance="a1"}', values: 100x9}
+      - {series: 'rulebook_disk_needed_bytes{instance="a1"}', values: 74x2 75x2 50x3}
+      - {series: 'rulebook_memory_limit_bytes{instance="a1"}', values: 100x9}
+      - {series: 'rulebook_memory_used_bytes{instance="a1"}', values: 84x5 85 10x2}
+    promql_expr_test:
+      - {eval_time: 2m, expr: 'ALERTS', exp_samples: []}
+      - eval_time: 4m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookDiskShort"}', value: 1}]
+      - eval_time: 8m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookMemoryShort"}', value: 1}]
+
   - name: a site is lost, and then the rest
     interval: 1m
     input_series:
