@@ -34,6 +34,9 @@ func partsOf(d *client.Description) (parts []partReport) {
 	for _, e := range d.Events {
 		parts = append(parts, partReport{Kind: "event", Name: e.Name, Type: e.Value.String()})
 	}
+	for _, s := range d.Sheets {
+		parts = append(parts, partReport{Kind: "sheet", Name: s.Name, Type: s.Row.String()})
+	}
 	return parts
 }
 
