@@ -14,8 +14,10 @@ import (
 // It calls report, unless that is nil, as Rehearse does. Any error is an *Error, and one that starting the job would have met has the same code.
 func (c *Client) RehearseJob(ctx context.Context, name string, args json.RawMessage, report func(Progress)) (*plan.Job, error) {
 	began := time.Now()
-	g := &rehearsalGroup{upgrade: c.newUpgrade(nil, UpgradeOptions{}, report), direction: &api.Direction{Job: name, JobArgumentsJson: string(args)}}
-	accounts, err := gather[plan.Job](ctx, g)
+	u, direction := c.newUpgrade(nil, UpgradeOptions{}, report), &api.Direction{Job: name, JobArgumentsJson: string(args)}
+	accounts, err := retrying(ctx, func() ([]*plan.Job, error) {
+		return gather[plan.Job](ctx, &rehearsalGroup{upgrade: u, direction: direction})
+	})
 	if err != nil {
 		return nil, err
 	}

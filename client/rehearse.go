@@ -47,13 +47,20 @@ func (c *Client) Rehearse(ctx context.Context, module []byte, options UpgradeOpt
 	if err := u.begin(ctx); err != nil {
 		return nil, err
 	}
-	for tries := 1; ; tries++ {
+	return retrying(ctx, func() (*Plan, error) {
 		if err := u.prepareRehearsal(ctx); err != nil {
 			return nil, err
 		}
-		plan, err := u.rehearse(ctx)
+		return u.rehearse(ctx)
+	})
+}
+
+// retrying begins a rehearsal again if too few replicas could finish it.
+func retrying[T any](ctx context.Context, rehearse func() (T, error)) (T, error) {
+	for tries := 1; ; tries++ {
+		found, err := rehearse()
 		if failure, ok := errors.AsType[*Error](err); !ok || failure.Code != CodeNotRehearsed || tries == rehearsalTries {
-			return plan, err
+			return found, err
 		}
 		sleep(ctx, time.Second)
 	}

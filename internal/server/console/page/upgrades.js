@@ -110,6 +110,7 @@ export function showRehearsal(plan) {
     commands.replayed > 0 && row("New failures", failures ? toned("warn", count(failures)) : "none"),
     commands.writes?.compared > 0 && row("Calls that write differently", `${count(commands.writes.differ)} of ${count(commands.writes.compared)}`),
     (commands.writes?.totals ?? []).map((t) => row(`Total ${t.name} after the calls`, effect(t))),
+    plan.timers && row(`Keys whose timers differ in ${plan.timers.days} days`, `${count(plan.timers.differ)} of ${count(plan.timers.keys)}`),
     row("Rehearsed on", [(plan.replicas ?? []).map((r) => r.name).join(", "), !agree && toned("bad", ", which disagree")]),
     blocks.map((block) => h("p.remark.toned.bad", sentence(block.message))),
     (plan.warnings ?? []).map((warning) => h("p.remark.toned.warn", sentence(warning))));
