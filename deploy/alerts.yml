@@ -136,10 +136,10 @@ groups:
         annotations: {summary: "A migration or a job is paused, or has stuck records. No other can follow until it ends."}
 
       - alert: RulebookTimerFailed
-        expr: max by (timer) (rulebook_failed_timers) > 0
+        expr: max(rulebook_failed_timers) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The timer {{ $labels.timer }} has failed for {{ $value }} keys. `rulebook timers stuck` lists them, and the next version tries them again."}
+        annotations: {summary: "{{ $value }} timers have failed. `rulebook timers stuck` lists them, and the next version tries them again."}
 
       - alert: RulebookTimersBehind
         # A replica that is catching up is behind by itself. Thirty million timers at one instant take ten minutes.

@@ -98,7 +98,7 @@ tests:
       - {series: 'rulebook_serving{instance="b1"}', values: 0x8}
       - {series: 'rulebook_timer_lag_seconds{instance="a1"}', values: 0x3 1000x4}
       - {series: 'rulebook_timer_lag_seconds{instance="b1"}', values: 2000x3 0x4}
-      - {series: 'rulebook_failed_timers{instance="a1", timer="renew"}', values: 0x3 1x4}
+      - {series: 'rulebook_failed_timers{instance="a1"}', values: 0x3 1x4}
     promql_expr_test:
       - {eval_time: 3m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
       - eval_time: 6m
