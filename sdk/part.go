@@ -36,6 +36,7 @@ type part struct {
 	value     reflect.Type // of a row, an event or a job's arguments
 	owner     *part        // the table of a list, a timer or a job
 	step      action
+	totals    []total // of a table other than the records, in the module's order
 }
 
 // earlyRecords are what Records returned before Register, which numbers them so that no call need search.

@@ -45,8 +45,14 @@ func sheetRow(key string, sheet uint32) uint32
 //go:noescape
 func sheetLongest(key string, sheet uint32) uint32
 
+// sharesStep is the kind by which the host asks for a row's shares.
+const sharesStep = 3
+
 //go:wasmexport rulebook_step
 func runStep(kind, position uint32, key string, input unsafe.Pointer, now int64) unsafe.Pointer {
+	if kind == sharesStep {
+		return registered.sharesOf(registered.parts[tableKind][position].totals, input)
+	}
 	return registered.parts[kind][position].step.run(Entry{Seen{key, now}}, input)
 }
 
@@ -91,6 +97,9 @@ func (d *describer) part(p *part) {
 	}
 	if p.owner != nil {
 		d.quote(`,"`+keys.owner+`":`, p.owner.name)
+	}
+	if p.totals != nil {
+		d.write(`,"counted":true`)
 	}
 	if p.value != nil {
 		d.message(`,"`+keys.value+`":`, p.value, "the "+keys.value+" of "+p.title())

@@ -10,8 +10,18 @@ import (
 // Only rehearsals and exports count totals.
 func (r *Registry) Shares(into []int64, rules *sandbox.Instance, d *schema.Description, e *entry.Entry) (sandbox.Result, error) {
 	clear(into)
-	if row, found := e.Row(entry.Records); found {
-		return rules.Shares(into, row)
+	var fuel int64
+	for _, row := range e.Rows {
+		position, declared := d.Table(r.Tables[row.Table].Name)
+		if !declared || r.Tables[row.Table].Kept {
+			continue
+		}
+		result, err := rules.AddShares(into, position, row.Value)
+		if err != nil || result.Outcome != sandbox.OK {
+			clear(into)
+			return result, err
+		}
+		fuel += result.Fuel
 	}
-	return sandbox.Result{}, nil
+	return sandbox.Result{Fuel: fuel}, nil
 }

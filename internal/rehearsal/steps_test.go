@@ -94,13 +94,15 @@ func TestTableAndTimerMeetAVersionThatLacksThemInThePlan(t *testing.T) {
 		`the next rules lack the timer "renew", which is set in 2 of 4 records. It waits until some version has it again`)
 }
 
-// A total counts only the table "record", so the plan cannot tell a bonus that has moved from one that is lost.
+// A total adds up over the entry, so the plan tells a bonus that has moved from one that is lost.
 func TestTotalMeetsSplit(t *testing.T) {
 	l := subscribers(t, day, "north", "lemuria")
 	l.apply(l.call("pay", `{"account": "north", "amount": 60}`))
 	p := l.rehearse(t, "split", Request{})
-	wantText(t, findings(p), "blocked", `total_changed: the total "money" changes in 2 of 4 records`, `the conversion empties the field "bonus" in 2 of 4 records`, oneCall)
+	wantText(t, findings(p), "blocked", `total_changed: the total "money" changes in 1 of 4 records`, `the conversion empties the field "bonus" in 2 of 4 records`, oneCall)
 	wantText(t, fmt.Sprint(p.Records.Fields[1:], p.Records.Events), `[{table:bonus added 1 0 [{north  {"amount":7}}]}] map[gift:1]`)
+	wantText(t, p.Records.Totals[0].Examples, "[{lemuria 107 becomes 100}]")
+	wantText(t, subscribers(t, day, "north", "south").rehearse(t, "split", Request{}).Blocks, "[]")
 }
 
 func TestThePlanSaysWhatKeepingCosts(t *testing.T) {

@@ -114,7 +114,7 @@ func TestLanternaNeverLeavesItsLeanForm(t *testing.T) {
 	s := provision(t, startInstance(t, lanternaV1(t), Options{Interpreter: true}))
 	for key, old := range s.records {
 		s.records[key] = slices.Clone(must(in.Convert([]byte(key), old, noon))(t).Reply)
-		must(in.Shares(make([]int64, len(p.description.Totals)), s.records[key]))(t)
+		must(in.AddShares(make([]int64, len(p.description.Totals)), 0, s.records[key]))(t)
 	}
 	for n, r := range traffic(t, in, 500) {
 		if result := must(in.Call(r.method, nil, r.args, noon+int64(n)*60e9, s))(t); result.Outcome == Failed {

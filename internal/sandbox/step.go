@@ -53,6 +53,7 @@ const (
 	conversionStep = iota
 	timerStep
 	jobStep
+	sharesStep // which may not use its entry
 )
 
 func (in *Instance) enterStep(kind uint64, position int, input uint64) uint64 {

@@ -37,6 +37,7 @@ type Table struct {
 	Row      *Type  `json:"row"`                // of a list, a struct whose only field is a slice
 	Previous *Type  `json:"previous,omitempty"` // what the table's conversion reads; nil if there is none
 	Parent   string `json:"parent,omitempty"`   // set for a list: the table whose row it is deleted with
+	Counted  bool   `json:"counted,omitempty"`  // its rows have shares of the totals
 }
 
 // A Former is a table as it was in an earlier layout, whose rows an upgrade kept. Rules only read it.

@@ -71,7 +71,8 @@ func init() {
 		Name: "carrier", Layout: 1,
 		Methods: []sdk.Method[Account]{sdk.Write("open", "", open), sdk.Write("charge", "", charge)},
 		Parts: []sdk.Part{SIMs, Recent, Renewed, Rates, Renew.Runs(renew),
-			sdk.Job(Accounts, "goodwill", "Credits a region.", goodwill)},
+			sdk.Job(Accounts, "goodwill", "Credits a region.", goodwill),
+			Accounts.Total("money", func(a *Account) int64 { return a.Balance })},
 	})
 }
 

@@ -18,7 +18,8 @@ func convert(e sdk.Entry, old *plans.Account) plans.Account {
 
 func init() {
 	rules := plans.Rules("split", plans.Tariff{Fee: 10, LowBelow: 50, Cursed: "atlantis"})
-	rules.Layout, rules.Parts = 2, append(rules.Parts, bonuses, sdk.Convert(plans.Accounts, convert))
+	money := bonuses.Total("money", func(bonus *plans.Amount) int64 { return bonus.Amount })
+	rules.Layout, rules.Parts = 2, append(rules.Parts, money, sdk.Convert(plans.Accounts, convert))
 	sdk.Register(rules)
 }
 
