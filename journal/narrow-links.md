@@ -9,6 +9,7 @@ A hand-over waits behind that queue. The Raft library gives it up after a lease,
 
 Each report echoes the last one that its sender had. So a voter knows how much longer than usual its packets take to reach a majority. A leader blames its link once that has exceeded 80 ms for 200 ms, and four times another voter's.
 It raises an alarm, hands over, and orders nothing for up to a second meanwhile. A follower's link shows nothing, so the verdict lasts a minute, and doubles when it recurs.
+Once most voters have that verdict, the load is to blame, and the lead stops moving for it.
 
 We did not use the sockets' own queues. Those differ between systems, and the simulator could not test them.
 

@@ -64,7 +64,7 @@ func (r *voting) queueing() time.Duration {
 // watchLink blames neither a process that is short of processor time, nor a network that is as slow for every voter.
 func (r *voting) watchLink() {
 	queues := false
-	if own := r.roster.Own().Queueing; r.raft.Leads() && own > longQueue+handOffs*r.loop.Delay() {
+	if own := r.roster.Own().Queueing; r.raft.Leads() && own > longQueue+handOffs*r.loop.Delay()+r.loop.SlackTime() {
 		for _, p := range r.roster.InReach() {
 			queues = queues || p.Report.Serving && p.Report.Queueing < own/4
 		}
