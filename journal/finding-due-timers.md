@@ -34,6 +34,21 @@ The price is that 10,000 scattered timers a second cost every replica about 6% o
 
 ## The pace
 
-The sweep's rule aims at a time by which to finish. Steps have no such deadline, since calls never see the lag. So their rule only rises while something waits and batches wait under 1.5 gaps, and falls otherwise.
+The sweep's rule aims at a time by which to finish. Steps have no such deadline, since calls never see the lag. So their rule only rises while something waits and callers would not feel it, and falls otherwise.
 It begins at 5,000 a second, because one timer may take a million fuel. A refused wake puts off the next by 2 ms.
 
+These runs used the drill on a busy machine, with Lanterna's v1 and a timer that rewrites its account and emits an event. All were due at one instant, and every answer was checked.
+
+**Seven voters,** 1.2 million timers and 60,000 calls a second, under the first rule below. The pace reached 48,000 a second within 8 s, and the lag was zero after 19 s.
+The windows' p99 was 50, 48 and 46 ms before; 58, 53, 39 and 40 meanwhile; and 35 to 120 afterwards, with no timer left. So other work on the machine moved it more than the wakes did, and this run neither meets nor misses a bound of 1.25.
+
+**One voter on one core,** 400,000 timers and 10,000 calls a second. The costly timer also runs a loop of 25,000 rounds. Each cell is one run, whose p99 was 14 to 37 ms before the rush.
+
+| Steps give way when | Cheap: top pace, worst p99 | Costly: usual pace, worst p99 |
+|---|--:|--:|
+| Batches wait 1.5 gaps (e199883e) | 41,000, 25 ms | 9,000, 102 ms |
+| **They wait 2 ms more than half a gap, or execution takes 65% of the time** | 44,000, 27 ms | 6,400, 50 ms |
+| They wait 3 ms, or the same share | 23,000, 39 ms | 900, 36 ms, and 200 in one window |
+
+We repeated [the sweep's wrong guess](the-sweeps-pace.md): the mean wait stayed near its bound while costly timers filled 98% of the core. The last rule takes seven times as long to save 14 ms.
+On one core, costly timers still double or treble the p99 while they last.
