@@ -88,6 +88,14 @@ func TestARetriedTimerChangesNoTotalOfTheUpgrade(t *testing.T) {
 		p := l.rehearse(t, "dearer", Request{Repair: repair})
 		wantText(t, fmt.Sprint(p.Blocks, p.Timers.Totals), "[] [{money 0 -24 1}]")
 	}
+	l := subscribers(t, 1000, "lemuria")
+	l.apply(machine.Command{Kind: machine.Activate, Module: l.stageModule(plansModule("dearer")), Replaces: 1})
+	for range 1000 {
+		l.apply(machine.Command{Kind: machine.Ping})
+	}
+	// This conversion loses a bonus of 7. The fee of 10 comes after it.
+	p := l.rehearse(t, "split", Request{})
+	wantText(t, fmt.Sprint(p.Records.Totals[0].Examples, p.Timers.Totals), "[{lemuria 107 becomes 100}] [{money 0 -20 1}]")
 }
 
 func TestTableAndTimerMeetAVersionThatLacksThemInThePlan(t *testing.T) {
@@ -193,7 +201,7 @@ func TestARehearsalBesideAPassOrAScheduleFindsNoFalseDifference(t *testing.T) {
 		case "a job":
 			command = machine.Command{Kind: machine.Job, Name: "goodwill", JobID: "1", Args: []byte{8, 10}}
 		case "a schedule":
-			command.At = l.Time() + 3600e9
+			command.At = 1.8e18 + day*1e6 // as the timers come due
 		}
 		l.apply(command)
 		l.apply(l.call("pay", `{"account": "north", "amount": 60}`))
