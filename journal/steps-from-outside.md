@@ -42,6 +42,7 @@ The header `order` has the command's logged time, and not the step's. A failed t
 ## Exports
 
 An export settles a copy of each entry. Otherwise a month's closing total would depend on how far the background had got. The cost is that it can include a step whose line has a later index.
+With `--until-time`, it settles past the last command. At first that gave a midnight's renewals the old price, if a new one was scheduled for that very time and no command had yet brought it in.
 For 400,000 of Lanterna's accounts, the lines are the same as release 1.2.0's. It took 2.1 s on three cores, against 1.4 and 1.5.
 We suspected the settling, but the profile has the growth in wazero's compiler, which is a fixed cost.
 

@@ -56,6 +56,9 @@ func Write(ctx context.Context, w io.Writer, state io.Reader, instant int64, com
 	defer listing.Close()
 	loader := &programs{byHash: map[protocol.Hash]*sandbox.Program{}}
 	defer loader.close()
+	if s := listing.Catalog.Schedule; s.Pending() && s.Replaces == listing.Catalog.Active().Number {
+		instant = min(instant, s.At-1) // Later timers belong to a version that this state does not have.
+	}
 	instant = max(instant, listing.Time)
 	active := listing.Catalog.Active()
 	summary := &Summary{

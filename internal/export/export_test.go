@@ -20,33 +20,74 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// The stories in cmd/rulebook test whole exports, but cannot wait for hours. This account pays 10 every second.
-func TestAnExportRunsMoreStepsThanOneCommandMay(t *testing.T) {
-	const began, seconds = 1.8e18, 10_000
+const began = 1.8e18
+
+// A ledger runs all its commands at one instant. The stories in cmd/rulebook test whole exports, but cannot choose their times.
+type ledger struct {
+	*machine.Machine
+	t *testing.T
+}
+
+func plans(t *testing.T, version string) []byte {
+	return must(build.Module(t.Context(), "../../cmd/rulebook/testdata/plans/"+version))
+}
+
+func newLedger(t *testing.T, openings ...string) ledger {
 	loader := &programs{byHash: map[protocol.Hash]*sandbox.Program{}}
-	defer loader.close()
-	module := must(build.Module(t.Context(), "../../cmd/rulebook/testdata/plans/v1"))
-	m := must(machine.New(machine.Genesis{Voters: 1, Level: int(release.Entries), Time: began, Module: module}, machine.Options{Loader: loader}))
-	defer m.Close()
-	rules := m.Catalog().Active().Description
-	for _, c := range []machine.Command{
-		{Kind: machine.Call, Method: "open", Args: must(rules.Find("open").Args.FromJSON(nil, []byte(`{"account": "hermes", "region": "mercury"}`)))},
-		{Kind: machine.Call, Method: "open", Args: must(rules.Find("open").Args.FromJSON(nil, []byte(`{"account": "ann", "region": "north"}`)))},
-		{Kind: machine.Job, Name: "goodwill", JobID: "1", Args: must(rules.Jobs[0].Args.FromJSON(nil, []byte(`{"amount": 5}`)))},
-	} {
-		must(0, m.Apply(began, [][]byte{c.Append(nil)}, nil))
+	t.Cleanup(loader.close)
+	l := ledger{must(machine.New(machine.Genesis{Voters: 1, Level: int(release.Entries), Time: began, Module: plans(t, "v1")}, machine.Options{Loader: loader})), t}
+	t.Cleanup(l.Close)
+	open := l.Catalog().Active().Description.Find("open")
+	for _, args := range openings {
+		l.apply(machine.Command{Kind: machine.Call, Method: open.Name, Args: must(open.Args.FromJSON(nil, []byte(args)))})
 	}
+	return l
+}
+
+func (l ledger) apply(c machine.Command) {
+	must(0, l.Apply(began, [][]byte{c.Append(nil)}, func(_ int, r *machine.Receipt) {
+		if r.Outcome != machine.OK {
+			l.t.Errorf("%v got %+v", c.Kind, r)
+		}
+	}))
+}
+
+func (l ledger) export(instant int64) (*Summary, string) {
 	var state, text bytes.Buffer
-	snapshot := m.Snapshot()
+	snapshot := l.Snapshot()
 	defer snapshot.Close()
 	must(snapshot.WriteTo(&state))
+	summary := must(Write(l.t.Context(), &text, &state, instant, ""))
+	return summary, text.String()
+}
 
-	s := must(Write(t.Context(), &text, &state, began+seconds*1e9, ""))
+// The second renewal belongs to the scheduled version, and must not be shown at the old price.
+func TestAnExportStopsShortOfAScheduleThatHasNotBeenLogged(t *testing.T) {
+	l, module := newLedger(t, `{"account": "ann", "in": 999}`, `{"account": "bo", "in": 1000}`), plans(t, "dearer")
+	hash := protocol.HashOf(module)
+	for at := 0; at < len(module); at += protocol.ChunkSize {
+		l.apply(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+protocol.ChunkSize, len(module))]})
+	}
+	l.apply(machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
+	l.apply(machine.Command{Kind: machine.Activate, Module: hash, Replaces: 1, At: began + 1e9})
+	if s, text := l.export(began + 1e9); s.Steps != 1 || !strings.Contains(text, `{"key":"bo","record":{"balance":100,`) {
+		t.Errorf("after %d steps, it has\n%s", s.Steps, text)
+	}
+}
+
+// The first account pays 10 every second. The second awaits the job, and then one renewal.
+func TestAnExportRunsMoreStepsThanOneCommandMay(t *testing.T) {
+	const seconds = 10_000
+	l := newLedger(t, `{"account": "hermes", "region": "mercury"}`, `{"account": "ann", "region": "north"}`)
+	job := l.Catalog().Active().Description.Jobs[0]
+	l.apply(machine.Command{Kind: machine.Job, Name: job.Name, JobID: "1", Args: must(job.Args.FromJSON(nil, []byte(`{"amount": 5}`)))})
+
+	s, text := l.export(began + seconds*1e9)
 	if got, want := fmt.Sprint(s.Records, s.Converted, s.Steps, s.Totals["money"]), fmt.Sprint(4, 0, seconds+3, 107-10*seconds+107+5-10); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	const want = `{"key":"hermes","record":{"balance":-99900,"bonus":7,"region":"mercury"},"timers":{"renew":{"due":"2027-01-15T10:46:40.000000001Z"}}}`
-	if !strings.Contains(text.String(), want) {
-		t.Errorf("got\n%s", &text)
+	if !strings.Contains(text, want) {
+		t.Errorf("got\n%s", text)
 	}
 }

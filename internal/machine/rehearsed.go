@@ -2,7 +2,7 @@ package machine
 
 // This file has what only a rehearsal asks of a Settler.
 
-// Unscheduled returns the catalog as it would be if no upgrade were scheduled.
+// Unscheduled returns the catalog as it would be if no upgrade were scheduled. One that awaits votes would stop a Settler at its time.
 func (c *Catalog) Unscheduled() *Catalog {
 	var m Machine
 	u := *c.upgrades

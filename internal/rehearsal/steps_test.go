@@ -201,7 +201,7 @@ func TestARehearsalBesideAPassOrAScheduleFindsNoFalseDifference(t *testing.T) {
 		case "a job":
 			command = machine.Command{Kind: machine.Job, Name: "goodwill", JobID: "1", Args: []byte{8, 10}}
 		case "a schedule":
-			command.At = 1.8e18 + day*1e6 // as the timers come due
+			command.At = 1.8e18 + day*1e6
 		}
 		l.apply(command)
 		l.apply(l.call("pay", `{"account": "north", "amount": 60}`))
