@@ -7,6 +7,8 @@
 // Two things keep 100 million accounts small, and neither can be seen from outside. A provisioned
 // account is only its seed, and what has changed since. And an account is converted
 // when it is next loaded, with the time of the activation that it missed.
+//
+// Timers and jobs are not put off like that. Each runs on every account at its own instant, which is what a cluster only pretends to do.
 package model
 
 import (
@@ -22,8 +24,13 @@ import (
 // concurrently, and so may commands that share no account and open none, except by provision within
 // the numbers given to NewFor. Anything else needs the ledger to itself.
 type Ledger struct {
+	// Publish, if it is set, is told of every step and event. Calls for different keys may be concurrent.
+	Publish func(Line)
+
 	version   Version
-	activated [4]int64 // when each layout became active
+	activated [4]activation // of each layout
+	nextDue   atomic.Int64  // no account's timer is earlier than this second
+	sims      sims
 	opened    map[string]*account
 	size      atomic.Int64
 
@@ -33,9 +40,23 @@ type Ledger struct {
 	firstExpected uint64
 }
 
+// An activation is the upgrade that brought a layout.
+type activation struct {
+	Version
+	at int64
+}
+
 // New returns an empty ledger on v1.
 func New() *Ledger {
-	return &Ledger{version: Version{Number: 1}, opened: map[string]*account{}, pages: map[uint64]*page{}}
+	l := &Ledger{version: Version{Number: 1}, opened: map[string]*account{}, pages: map[uint64]*page{}}
+	l.nextDue.Store(never)
+	return l
+}
+
+// StartOn puts a new ledger on another first version, and returns it.
+func (l *Ledger) StartOn(v Version) *Ledger {
+	l.version = v
+	return l
 }
 
 // NewFor is like New, but has room ready for so many accounts to be provisioned, from a first number on.
@@ -52,12 +73,15 @@ func (l *Ledger) Version() Version { return l.version }
 func (l *Ledger) Len() int { return int(l.size.Load()) }
 
 // Activate switches to v, as if every record were converted at that instant. It changes nothing
-// and returns an error unless v has the active layout or the next.
+// and returns an error unless v has the active layout or the next. It runs no timer, so Advance first to the last instant of the old version.
 func (l *Ledger) Activate(v Version, at time.Time) error {
+	if l.version.HasSteps() && !v.HasSteps() {
+		return fmt.Errorf("%v cannot follow %v: the model does not know timers that wait for a version", v, l.version)
+	}
 	switch v.Layout() {
 	case l.version.Layout():
 	case l.version.Layout() + 1:
-		l.activated[v.Layout()] = at.Unix()
+		l.activated[v.Layout()] = activation{v, at.Unix()}
 	default:
 		return fmt.Errorf("%v cannot follow %v: a version must keep the layout or convert it to the next", v, l.version)
 	}
@@ -97,6 +121,8 @@ func (l *Ledger) Clone() *Ledger {
 	c := New()
 	c.version, c.activated = l.version, l.activated
 	c.size.Store(l.size.Load())
+	c.nextDue.Store(l.nextDue.Load())
+	c.sims.byIMSI = maps.Clone(l.sims.byIMSI)
 	for name, a := range l.opened {
 		c.opened[name] = new(*a)
 	}
@@ -110,7 +136,7 @@ func (l *Ledger) Clone() *Ledger {
 // Equal reports whether two ledgers have the same version and the same accounts, and so will
 // answer alike for ever.
 func (l *Ledger) Equal(other *Ledger) bool {
-	if l.version != other.version || l.Len() != other.Len() {
+	if l.version != other.version || l.Len() != other.Len() || !maps.Equal(l.sims.byIMSI, other.sims.byIMSI) {
 		return false
 	}
 	for name := range l.Names() {
@@ -139,13 +165,14 @@ func (l *Ledger) load(name string, a *account) bool {
 		*a = *stored
 	}
 	for int(a.layout) < l.version.Layout() {
-		a.convert(l.activated[a.layout+1])
+		a.upgrade(l.activated[a.layout+1])
 	}
 	return true
 }
 
 // store saves a copy of a, as a new account if there is none of that name.
 func (l *Ledger) store(name string, a *account) {
+	l.expect(a.nextTimer())
 	if a.origin != nil {
 		p, n := l.pageNamed(name)
 		p.store(n, a)

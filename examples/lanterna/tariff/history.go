@@ -3,7 +3,7 @@
 // This file is the tariff's history, and most changes are an entry in it. The arithmetic on one
 // account is in account.go and usage.go, and for credit control in credit.go and the files that it calls on: sessions.go, events.go,
 // quota.go, report.go and grant.go. It knows nothing of how accounts are stored. methods.go offers it to clients,
-// and layouts.go holds the stored forms and their conversions.
+// and layouts.go holds the stored forms and their conversions. What v6 adds is in business.go, plans.go, sims.go and jobs.go.
 //
 // All money is integers, and the limits on arguments and totals keep every product below 2^63.
 // Only provisioning touches the heap.
@@ -85,4 +85,21 @@ func V5() Tariff {
 	t.label = "v5"
 	t.layout = 3
 	return t
+}
+
+// V6 adds monthly plans, the expiry of dormant credit, events, SIMs and jobs.
+func V6() Business {
+	t := V5()
+	t.label = "v6"
+	return Business{t}
+}
+
+// V7 changes the prices of the monthly offers.
+func V7() Business {
+	t := V6().tariff
+	t.label = "v7"
+	t.prices[dataMonth] = 8_500_000
+	t.prices[talkMonth] = 4_500_000
+	t.prices[textMonth] = 2_000_000
+	return Business{t}
 }

@@ -29,24 +29,45 @@ type book[R any] struct {
 
 func register[R any](t *Tariff, accountOf func(*R) account, convert sdk.Conversion[R]) {
 	b := &book[R]{t, accountOf}
+	rules := rulesOf(b, b.payments(), b.statement)
+	rules.Convert = convert
+	sdk.Register(rules)
+}
+
+// payments are the methods that move an account's money. From v6 on, each does more.
+type payments[R any] struct {
+	topup, refund func(sdk.Tx[R], Payment) (Credited, error)
+	charge        func(sdk.Tx[R], Event) (Charged, error)
+	usage         func(sdk.Tx[R], Report) (Granted, error)
+	creditControl func(sdk.Tx[R], CreditRequest) (Credit, error)
+	buy           func(sdk.Tx[R], Order) (Bought, error)
+	transfer      func(sdk.Tx[R], Transfer) (Sent, error)
+}
+
+func (b *book[R]) payments() payments[R] {
+	return payments[R]{b.topup, b.refund, b.charge, b.usage, b.creditControl, b.buy, b.transfer}
+}
+
+// rulesOf returns what every version has.
+func rulesOf[R, S any](b *book[R], p payments[R], statement func(sdk.View[R], Lookup) (S, error)) sdk.Rules[R] {
 	methods := []sdk.Method[R]{
 		sdk.Write("open", "Opens an account with no money and no bundles.", b.open),
-		sdk.Write("topup", "Adds money, in millionths.", b.topup),
-		sdk.Write("charge", "Charges for units of voice, sms or data, if the account can pay.", b.charge),
-		sdk.Write("usage", "Charges a session's used units and reserves more. Wanting none closes it.", b.usage),
-		sdk.Write("credit_control", "Answers one Diameter credit-control request: an event, or a step of a session.", b.creditControl),
-		sdk.Write("buy", "Buys a bundle, such as data-week.", b.buy),
-		sdk.Write("transfer", "Moves money to another account.", b.transfer),
-		sdk.Write("refund", "Gives back money that was spent.", b.refund),
+		sdk.Write("topup", "Adds money, in millionths.", p.topup),
+		sdk.Write("charge", "Charges for units of voice, sms or data, if the account can pay.", p.charge),
+		sdk.Write("usage", "Charges a session's used units and reserves more. Wanting none closes it.", p.usage),
+		sdk.Write("credit_control", "Answers one Diameter credit-control request: an event, or a step of a session.", p.creditControl),
+		sdk.Write("buy", "Buys a bundle, such as data-week.", p.buy),
+		sdk.Write("transfer", "Moves money to another account.", p.transfer),
+		sdk.Write("refund", "Gives back money that was spent.", p.refund),
 		sdk.Write("provision", "Opens up to 32 consecutive accounts, made up from a seed.", b.provision),
 		sdk.Read("balance", "Returns the balance, in millionths.", b.balance),
-		sdk.Read("account", "Returns every field of an account.", b.statement),
+		sdk.Read("account", "Returns every field of an account.", statement),
 	}
-	if t.quotes {
+	if b.quotes {
 		methods = append(methods, sdk.Read("quote", "Returns what a charge would cost.", b.quote))
 	}
 	totals := []sdk.Total[R]{sdk.Sum("money", b.money)}
-	sdk.Register(sdk.Rules[R]{Name: "lanterna", Label: t.label, Layout: t.layout + t.raised, Methods: methods, Convert: convert, Totals: totals})
+	return sdk.Rules[R]{Name: "lanterna", Label: b.label, Layout: b.layout + b.raised, Methods: methods, Totals: totals}
 }
 
 // money is all that an account holds, in millionths.

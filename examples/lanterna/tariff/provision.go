@@ -11,8 +11,12 @@ const (
 	maxFirst = 1e15
 )
 
+func validRange(first uint64, count uint32) bool {
+	return 1 <= count && count <= maxRange && first <= maxFirst
+}
+
 func (b *book[R]) provision(tx sdk.Tx[R], args Range) (Provisioned, error) {
-	if args.Count < 1 || args.Count > maxRange || args.First > maxFirst {
+	if !validRange(args.First, args.Count) {
 		return Provisioned{}, errBadRange
 	}
 	var reply Provisioned

@@ -1,0 +1,8 @@
+// This is v7 with the defect that RULES.md describes under Bad.
+package main
+
+import "example.com/rulebook/examples/lanterna/tariff"
+
+func init() { tariff.V7().Bad().Register() }
+
+func main() {}
