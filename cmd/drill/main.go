@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
@@ -52,7 +53,10 @@ type workloadFlags struct {
 	RateScale float64 `default:"1" help:"Multiply every rate by this."`
 	// NoEvents shows how much of a result is the machine's own. It is off because the events are what a drill tests.
 	// Set it for a control beside each measurement. It gains no speed. journal/baseline.md has one.
-	NoEvents bool `help:"Leave out the upgrades and faults, for a control run."`
+	NoEvents bool `help:"Leave out every event, for a control run."`
+	// NoFaults shows what the other events cost by themselves. It is off because the faults are part of the workload.
+	// Set it to compare with a control. It gains no speed. journal/midnight.md has such runs.
+	NoFaults bool `help:"Leave out only the faults."`
 }
 
 func (w workloadFlags) read() (*workload.File, error) {
@@ -71,6 +75,9 @@ func (w workloadFlags) read() (*workload.File, error) {
 	}
 	if w.NoEvents {
 		file.Events = nil
+	}
+	if w.NoFaults {
+		file.Events = slices.DeleteFunc(file.Events, func(e workload.Event) bool { return e.Fault != "" })
 	}
 	if !(w.RateScale > 0) {
 		return nil, errors.New("--rate-scale must be above 0")

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/drill/check"
 	"example.com/rulebook/internal/proof/drill/feedcheck"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
@@ -26,7 +27,7 @@ type feedReader struct {
 }
 
 func (d *drill) wantsFeed() bool {
-	return d.Feed || slices.ContainsFunc(d.File.Events, func(e workload.Event) bool { return e.Target == workload.FeedSource })
+	return d.Feed || d.File.HasSteps() || slices.ContainsFunc(d.File.Events, func(e workload.Event) bool { return e.Target == workload.FeedSource })
 }
 
 // followFeed starts the reader, which lasts until endFeed.
@@ -42,6 +43,9 @@ func (d *drill) followFeed(ctx context.Context) (err error) {
 	}
 	if f.recording, err = feedcheck.Record(d.Dir, query.After, &d.violations); err != nil {
 		return err
+	}
+	if d.File.HasSteps() {
+		f.recording.Steps = feedcheck.NewSteps(d.File.Population())
 	}
 	context.AfterFunc(ctx, func() { f.reading.Wait(); f.recording.Close() })
 	ctx, f.stop = context.WithCancel(ctx)
@@ -92,7 +96,7 @@ func (d *drill) endFeed(ctx context.Context) error {
 	ctx, cancel := d.patiently(ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, f.stop)()
-	last, err := f.client.LatestIndex(ctx)
+	last, err := d.lastToFeed(ctx)
 	if f.until.Store(last); err != nil {
 		f.stop()
 	}
@@ -100,6 +104,33 @@ func (d *drill) endFeed(ctx context.Context) error {
 		return fmt.Errorf("the feed's reader never reached the end: %w", cmp.Or(err, context.Cause(ctx)))
 	}
 	return nil
+}
+
+// lastToFeed returns the index at which the reader can stop. It first chooses the logged time at which steps stop counting,
+// and waits for the background to run all those, so that reading the final accounts cannot do its work for it.
+func (d *drill) lastToFeed(ctx context.Context) (uint64, error) {
+	f := d.feed
+	if f.recording.Steps == nil {
+		return f.client.LatestIndex(ctx)
+	}
+	now, err := f.client.Call(ctx, "balance", nil, nil)
+	if err != nil {
+		return 0, err
+	}
+	f.recording.Steps.EndAt(now.Time)
+	if err := d.awaitTimers(ctx); err != nil {
+		return 0, err
+	}
+	after, err := f.client.Call(ctx, "balance", nil, nil)
+	return after.Index, err
+}
+
+// fedTrails returns nil unless the feed had steps to collect.
+func (d *drill) fedTrails() *check.Trails {
+	if d.feed == nil || d.feed.recording.Steps == nil || d.restored != nil {
+		return nil
+	}
+	return d.feed.recording.Steps.Trails
 }
 
 func (d *drill) checkFeed(ctx context.Context) error {
@@ -113,6 +144,9 @@ func (d *drill) checkFeed(ctx context.Context) error {
 	d.result.Feed = &report.Feed{
 		Writes: lag.Count(), Matched: matched, Sources: f.sources,
 		LagP50: report.Millis(lag.Percentile(50)), LagP99: report.Millis(lag.Percentile(99)), LagMax: report.Millis(lag.Max()),
+	}
+	if steps := f.recording.Steps; steps != nil {
+		d.result.Feed.Steps, d.result.Feed.Events = steps.Counts()
 	}
 	return err
 }

@@ -42,6 +42,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	d.sayf("Starting the replicas.")
 	d.cluster, err = shop.Start(ctx, rig.Options{
 		LinkWithinSites: slices.ContainsFunc(o.File.Events, isolatesOne),
+		Rules:           o.File.First().String(),
 		Voters:          o.Voters, Observers: o.Observers, Clients: o.File.Clients, Pinning: o.Pinning,
 		OnCrash: func(name string, err error) { d.violations.Addf("crash", "replica %s ended by itself: %v", name, err) },
 	})
@@ -115,7 +116,7 @@ func buildModules(ctx context.Context, shop *rig.Workshop, file *workload.File) 
 }
 
 func labelsOf(file *workload.File) []string {
-	labels := []string{"v1"}
+	labels := []string{file.First().String()}
 	for _, u := range file.Upgrades() {
 		labels = append(labels, u.Label)
 	}

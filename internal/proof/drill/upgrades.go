@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/drill/report"
@@ -31,9 +32,13 @@ func (d *drill) runUpgrades(ctx context.Context) {
 	for i, u := range upgrades {
 		results[i] = report.Upgrade{Name: u.Upgrade, Rewrites: u.Rewrites, Submitted: report.Never, Active: report.Never, Migrated: report.Never}
 		all.Go(func() {
-			err := d.awaitCue(ctx, u.Event, countRewrites(upgrades[:i]))
+			activate := d.submit
+			if u.Scheduled {
+				activate = d.schedule
+			}
+			err := activate(ctx, operator, u, &results[i])
 			if err == nil {
-				err = d.upgrade(ctx, operator, u, uint32(i+1), &results[i])
+				err = d.awaitRewrite(ctx, u, &results[i])
 			}
 			if err != nil && context.Cause(ctx) != errDestroyed {
 				d.violations.Addf("upgrade", "%s did not finish: %v", u.Label, err)
@@ -54,13 +59,17 @@ func countRewrites(upgrades []workload.Upgrade) (count int) {
 	return count
 }
 
-func (d *drill) upgrade(ctx context.Context, operator *client.Client, u workload.Upgrade, replaces uint32, result *report.Upgrade) error {
+// submit upgrades at the event's cue, and returns once the version is active.
+func (d *drill) submit(ctx context.Context, operator *client.Client, u workload.Upgrade, result *report.Upgrade) error {
+	if err := d.awaitCue(ctx, u.Event, countRewrites(d.File.Upgrades()[:u.Replaces-1])); err != nil {
+		return err
+	}
 	result.Submitted = d.now()
 	d.eventf("upgrade %s: submitted", u.Label)
 	// The client would follow the migration at one replica, and the drill follows it at all of them.
 	untilActive, stop := context.WithCancel(ctx)
 	defer stop()
-	_, err := operator.Upgrade(untilActive, d.modules[u.Label], client.UpgradeOptions{Replaces: replaces}, func(p client.Progress) {
+	_, err := operator.Upgrade(untilActive, d.modules[u.Label], client.UpgradeOptions{Replaces: u.Replaces, KeepOld: u.KeepOld}, func(p client.Progress) {
 		if p.Phase == client.Active {
 			result.Active, result.Index = d.now(), p.Index
 			stop()
@@ -69,6 +78,52 @@ func (d *drill) upgrade(ctx context.Context, operator *client.Client, u workload
 	if result.Active == report.Never {
 		return errors.Join(err, context.Cause(ctx))
 	}
+	return nil
+}
+
+// stageScheduled has the first upgrade compiled before the load's times are fixed, if it is a scheduled one.
+// It does so by scheduling it for a day later, and cancelling that.
+func (d *drill) stageScheduled(ctx context.Context) error {
+	upgrades := d.File.Upgrades()
+	if len(upgrades) == 0 || !upgrades[0].Scheduled {
+		return nil
+	}
+	operator, err := client.New(d.operator)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	if err := d.scheduleAt(ctx, operator, upgrades[0], time.Now().Add(24*time.Hour)); err != nil {
+		return err
+	}
+	return operator.CancelSchedule(ctx)
+}
+
+func (d *drill) scheduleAt(ctx context.Context, operator *client.Client, u workload.Upgrade, at time.Time) error {
+	_, err := operator.Upgrade(ctx, d.modules[u.Label], client.UpgradeOptions{Replaces: u.Replaces, KeepOld: u.KeepOld, At: at}, nil)
+	return err
+}
+
+// schedule leaves it to the cluster to upgrade at the event's time, and returns once it has.
+func (d *drill) schedule(ctx context.Context, operator *client.Client, u workload.Upgrade, result *report.Upgrade) error {
+	if err := d.scheduleAt(ctx, operator, u, d.timeOf(u.Event)); err != nil {
+		return err
+	}
+	result.Submitted = report.Seconds(u.At.Duration())
+	if _, err := d.watch.Await(ctx, func(v watch.View) bool { return v.Version() > u.Replaces }); err != nil {
+		return err
+	}
+	return retry(ctx, func() (bool, error) {
+		versions, err := operator.Versions(ctx)
+		if len(versions) <= int(u.Replaces) {
+			return false, err
+		}
+		result.Active, result.Index = d.now(), versions[u.Replaces].First-1
+		return true, nil
+	})
+}
+
+func (d *drill) awaitRewrite(ctx context.Context, u workload.Upgrade, result *report.Upgrade) error {
 	d.eventf("upgrade %s: active after index %s", u.Label, report.Count(result.Index))
 	if !u.Rewrites {
 		result.Migrated = result.Active

@@ -60,6 +60,10 @@ func (d *drill) checkUnder(ctx context.Context, versions []client.Version) (err 
 	if run.Versions, err = d.describe(ctx, versions); err != nil {
 		return err
 	}
+	if run.Jobs, err = d.startedJobs(ctx); err != nil {
+		return err
+	}
+	run.Fed = d.fedTrails()
 	return d.replay(ctx, run)
 }
 
@@ -212,14 +216,17 @@ func (d *drill) describe(ctx context.Context, versions []client.Version) ([]chec
 		if err != nil {
 			return nil, err
 		}
-		version := check.Version{Rules: model.Version{Number: 1}, Index: v.First - 1, Time: v.ActivatedAt, Decode: decoderOf(description)}
+		version := check.Version{Rules: d.File.First(), Index: v.First - 1, Time: v.ActivatedAt, Decode: decoderOf(description)}
 		if i > 0 {
 			label, seen := upgrades[i-1].Label, &d.result.Upgrades[i-1]
 			if v.Label != label || seen.Active != report.Never && seen.Index != version.Index || versions[i-1].Last != version.Index {
 				d.violations.Addf("version", "%s was activated at index %d, but the replicas list %+v after %+v", label, seen.Index, v, versions[i-1])
 			}
-			version.Rules, _ = model.ParseVersion(label) // the workload has been validated
+			version.Rules = upgrades[i-1].Rules
 			version.Submitted, version.Active = time.Duration(seen.Submitted), time.Duration(seen.Active)
+			if u := upgrades[i-1]; u.Scheduled {
+				version.Scheduled = d.timeOf(u.Event)
+			}
 		}
 		list = append(list, version)
 	}

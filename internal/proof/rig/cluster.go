@@ -47,7 +47,7 @@ var roundTrips = map[string]time.Duration{
 // RoundTrip returns the distance between two sites.
 func RoundTrip(a, b string) time.Duration { return roundTrips[min(a, b)+max(a, b)] }
 
-// Cluster is some voters that run v1, and any observers.
+// Cluster is some voters that run Lanterna's rules, and any observers.
 type Cluster struct {
 	Replicas []*Replica // the voters first
 	// Gateways are Diameter gateways, if they were started. They are killed, paused and measured as replicas are.
@@ -81,6 +81,8 @@ type Pinning struct {
 
 // Options configure a Cluster.
 type Options struct {
+	// Rules is the label of the first version. The default is v1.
+	Rules string
 	// Voters is 1, 3, 7 or 9. The default is 7. One voter makes one site, which has all the clients.
 	Voters int
 	// LinkWithinSites puts links between neighbours too, so that one replica can be isolated.
@@ -93,7 +95,7 @@ type Options struct {
 	OnCrash func(name string, err error)
 }
 
-// Start starts a cluster in a workshop that has built the binary and v1.
+// Start starts a cluster in a workshop that has built the binary and the first version.
 func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 	names := voterNames[cmp.Or(o.Voters, usualVoters)]
 	if names == nil {
@@ -105,7 +107,7 @@ func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{shop: w, voters: len(names), Callers: map[string]*cluster.Credentials{}}
-	args := []string{"init", "--dir", dir, "--rules", w.modulePath("v1")}
+	args := []string{"init", "--dir", dir, "--rules", w.modulePath(cmp.Or(o.Rules, "v1"))}
 	for i, name := range names {
 		args = append(args, "--replica", fmt.Sprintf("%s@%s=127.0.0.1:%d:%d", name, siteOf(name), ports[2*i], ports[2*i+1]))
 		c.Replicas = append(c.Replicas, c.newReplica(name, siteOf(name), w.Serve(filepath.Join(dir, name)), o.OnCrash))

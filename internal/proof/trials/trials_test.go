@@ -8,10 +8,12 @@ package trials
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"example.com/rulebook/internal/proof/drill"
 	"example.com/rulebook/internal/proof/drill/drilltest"
+	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/rig"
 )
 
@@ -52,4 +54,21 @@ func TestTheFeedIsWhatTheClientsWereTold(t *testing.T) {
 	if f := result.Feed; f.Matched != f.Writes || f.Writes < result.Commands*9/10 || len(f.Sources) < 2 {
 		t.Fatalf("the reader got %+v", f)
 	}
+}
+
+func TestEveryAccountRenewsOnceAtMidnightsPrice(t *testing.T) {
+	file := drilltest.Read(t, "testdata/midnight.json")
+	result, err := drill.Run(t.Context(), drill.Options{File: file, Voters: 3, Progress: t.Output()})
+	drilltest.MustPass(t, file, result, err)
+	for _, step := range []string{"timer:renew", "job:goodwill", "job:notice"} {
+		if want := (report.Tally{Name: step, Version: 2, Count: file.Accounts}); !slices.Contains(result.Feed.Steps, want) {
+			t.Errorf("the feed has %+v, and not %+v", result.Feed.Steps, want)
+		}
+	}
+}
+
+func TestAThirdVersionMendsAWrongRewrite(t *testing.T) {
+	file := drilltest.Read(t, "testdata/way-back.json")
+	result, err := drill.Run(t.Context(), drill.Options{File: file, Voters: 3, Progress: t.Output()})
+	drilltest.MustPass(t, file, result, err)
 }

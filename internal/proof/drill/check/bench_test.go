@@ -21,7 +21,7 @@ func BenchmarkModel(b *testing.B) {
 		b.Fatal(err)
 	}
 	for b.Loop() {
-		run := &Run{People: file.Population(), Versions: make([]Version, 1)}
+		run := &Run{People: file.Population(), Versions: []Version{{Rules: model.Version{Number: 1}}}}
 		p := newReplayer(run, new(Violations))
 		add := func(op workload.Op, at time.Duration) {
 			p.add(step{op, history.Receipt{Fate: history.Failed, Version: 1, Time: epoch.Add(at).UnixNano()}, true})
@@ -33,7 +33,7 @@ func BenchmarkModel(b *testing.B) {
 		commands := 0
 		for c := range file.Commands() {
 			if c.Due > file.Duration.Duration()/8 && p.ledger.Version().Number == 1 {
-				p.activate(model.Version{Number: 3}, epoch.Add(c.Due))
+				p.take(turn{version: &Version{Rules: model.Version{Number: 3}, Time: epoch.Add(c.Due)}})
 			}
 			add(c.Op, c.Due)
 			commands++

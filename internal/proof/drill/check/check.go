@@ -31,6 +31,8 @@ type Version struct {
 	// Index and Time are those of the command that activated it. It rules from Index+1.
 	Index uint64
 	Time  time.Time
+	// Scheduled is the time that it was set for, if any.
+	Scheduled time.Time
 	// The activation was ordered between these two readings of clock 0.
 	Submitted, Active time.Duration
 	// Decode reads one of its replies into a model's.
@@ -41,6 +43,9 @@ type Version struct {
 type Run struct {
 	People   workload.Population
 	Versions []Version // version 1 first
+	Jobs     []Job
+	// Fed is the steps and events that the feed had, or nil if it was not read.
+	Fed *Trails
 	// Doubts says how far each clock may be from clock 0. It may be empty if there is only that one.
 	Doubts []time.Duration
 	// Reread asks the cluster again for an account whose summary differs, to show what it holds.
@@ -104,6 +109,7 @@ type Checker struct {
 	violations *Violations
 	replayer   *replayer
 	version    uint32
+	turns      []turn // that are still to come
 	order      order
 	surveying  sync.Mutex
 	uncertain  bool             // some write's fate is unknown
@@ -113,7 +119,7 @@ type Checker struct {
 
 // New returns a Checker that adds what it finds to violations.
 func New(run Run, violations *Violations) *Checker {
-	c := &Checker{run: run, violations: violations, version: 1, doubted: map[uint32]bool{}}
+	c := &Checker{run: run, violations: violations, version: 1, turns: run.turns(), doubted: map[uint32]bool{}}
 	c.order, c.replayer = newOrder(&c.run, violations), newReplayer(&c.run, violations)
 	return c
 }
@@ -137,7 +143,8 @@ func (c *Checker) Replay(r *history.Record) {
 	if c.order.index == 0 {
 		slices.SortFunc(c.unknown, func(a, b history.Record) int { return cmp.Compare(c.run.earliest(&b), c.run.earliest(&a)) })
 	}
-	c.activateBefore(r.Index)
+	c.turnBefore(r.Index)
+	c.checkSchedule(r)
 	c.order.add(r)
 	if r.Version != c.version {
 		c.violations.Addf("version", "%s ran under version %d at index %d, where version %d is active", describe(c.run.People.Args(r.Op)), r.Version, r.Index, c.version)
@@ -147,17 +154,6 @@ func (c *Checker) Replay(r *history.Record) {
 
 // Flush returns once every record given to Replay has been checked.
 func (c *Checker) Flush() { c.Checked += c.replayer.flush() }
-
-func (c *Checker) activateBefore(index uint64) {
-	for int(c.version) < len(c.run.Versions) && c.run.Versions[c.version].Index < index {
-		next := &c.run.Versions[c.version]
-		c.order.add(&history.Record{Sent: next.Submitted, Done: next.Active, Receipt: history.Receipt{Index: next.Index, Time: next.Time.UnixNano()}})
-		if err := c.replayer.activate(next.Rules, next.Time); err != nil {
-			c.violations.Addf("version", "at index %d: %v", next.Index, err)
-		}
-		c.version++
-	}
-}
 
 // inDoubt reports whether an unknown write may have changed r's answer. One that
 // was ordered before r was sent before r was answered, so none is missed.
@@ -184,7 +180,12 @@ func (c *Checker) doubt(op workload.Op) {
 // Finish checks what needs the whole history, which must end with a reading of every account.
 func (c *Checker) Finish() {
 	c.Flush()
-	c.replayer.money().finish(int(c.run.People.Accounts), c.uncertain, c.violations)
+	money := c.replayer.money()
+	if fed := c.run.Fed; fed != nil {
+		money.audit.Goodwill(fed.goodwill.Load())
+		c.compareTrails(fed, c.replayer.trails)
+	}
+	money.finish(int(c.run.People.Accounts), c.uncertain, c.violations)
 }
 
 func describe(args model.Args) string { return args.Method() + fmt.Sprintf("%+v", args)[1:] }

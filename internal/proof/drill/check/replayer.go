@@ -20,6 +20,8 @@ const (
 	laneCount = 127
 	// So many consecutive accounts share a lane, since they lie together in memory.
 	neighbours = 16
+	// No command of the load sets a timer sooner than this.
+	soonestTimer = time.Hour
 )
 
 // A step is one answered command.
@@ -35,11 +37,14 @@ type step struct {
 // commands on its own accounts. So a batch is dealt into lanes such that all commands
 // on an account, and on any account that a transfer in the batch joins to it, share a lane.
 // Each lane runs in order of index, and a batch ends before the next begins or the
-// version changes. Every answer is therefore the one that a single thread would get.
+// version changes, and before a timer or a job runs. Every answer is therefore the one that a single thread would get.
 type replayer struct {
 	run        *Run
 	violations *Violations
 	ledger     *model.Ledger
+	version    uint32  // the cluster's number for the ledger's
+	calm       int64   // no timer is due before this logged time
+	trails     *Trails // of the model's steps and events, if the feed was read
 
 	filling, running batch
 	busy             sync.WaitGroup // with running
@@ -58,25 +63,53 @@ type lane struct {
 }
 
 func newReplayer(run *Run, violations *Violations) *replayer {
-	return &replayer{run: run, violations: violations, ledger: model.NewFor(run.People.First(), uint64(run.People.Accounts))}
+	p := &replayer{run: run, violations: violations, version: 1}
+	p.ledger = model.NewFor(run.People.First(), uint64(run.People.Accounts)).StartOn(run.Versions[0].Rules)
+	if run.Fed != nil {
+		p.trails = NewTrails(run.People)
+		p.trails.EndAt(run.Fed.end)
+		p.ledger.Publish = func(line model.Line) { p.trails.Add(p.version, line) }
+	}
+	return p
 }
 
 func (p *replayer) add(s step) {
+	if s.Time >= p.calm {
+		p.advance(time.Unix(0, s.Time))
+	}
+	if s.op.Kind == workload.Enrol {
+		p.calm = min(p.calm, max(int64(s.op.Made), s.Time/1e9+1)*1e9)
+	}
 	if p.filling.steps = append(p.filling.steps, s); len(p.filling.steps) == batchLength {
 		p.launch()
 	}
 }
 
-func (p *replayer) activate(rules model.Version, at time.Time) error {
+// advance runs the commands so far, and then the timers that are due by a time.
+func (p *replayer) advance(to time.Time) {
+	p.drain()
+	p.ledger.Advance(to)
+	p.calm = min(p.ledger.NextDue().UnixNano(), to.Add(soonestTimer-time.Second).UnixNano())
+}
+
+func (p *replayer) take(t turn) error {
+	p.drain()
+	err := t.apply(p.ledger)
+	if t.version != nil {
+		p.version++
+	}
+	p.calm = 0 // A job may have set timers.
+	return err
+}
+
+func (p *replayer) drain() {
 	p.launch()
 	p.busy.Wait()
-	return p.ledger.Activate(rules, at)
 }
 
 // flush checks what is left, and returns how many answers were compared since the last flush.
 func (p *replayer) flush() (checked int) {
-	p.launch()
-	p.busy.Wait()
+	p.drain()
 	for i := range p.lanes {
 		checked, p.lanes[i].checked = checked+p.lanes[i].checked, 0
 	}
@@ -111,13 +144,13 @@ func (p *replayer) launch() {
 }
 
 func (b *batch) deal() {
-	joined, opens := partners{}, 0
+	joined, ranges := partners{}, 0
 	for i := range b.steps {
-		switch op := &b.steps[i].op; op.Kind {
-		case workload.Transfer:
+		switch op := &b.steps[i].op; {
+		case op.Kind == workload.Transfer:
 			joined.join(op.Account, op.To)
-		case workload.Provision:
-			opens++
+		case op.Kind.Ranges():
+			ranges++
 		}
 	}
 	for n := range b.byLane {
@@ -125,7 +158,7 @@ func (b *batch) deal() {
 	}
 	for i := range b.steps {
 		s, n := &b.steps[i], uint32(0)
-		if opens == 0 || opens == len(b.steps) { // a provision's accounts are no other's, but any other command may use them
+		if ranges == 0 || ranges == len(b.steps) { // two ranges are the same or apart, but any other command may use their accounts
 			n = joined.root(s.op.Account) / neighbours % laneCount
 		}
 		b.byLane[n] = append(b.byLane[n], s)

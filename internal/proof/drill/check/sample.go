@@ -38,8 +38,10 @@ func (c Census) Add(r *history.Record) {
 
 // Sample holds the histories of a few accounts, for a second opinion: Porcupine
 // searches for an order that explains each, and is never told an index.
+// In its place, each record has the number of upgrades and jobs that came before it.
 type Sample struct {
 	run       Run
+	turns     []turn
 	histories map[uint32][]history.Record
 }
 
@@ -52,11 +54,31 @@ func NewSample(run Run, census Census) *Sample {
 		}
 	}
 	accounts := slices.Concat(byCount[:]...)
-	s := &Sample{run: run, histories: map[uint32][]history.Record{}}
+	s := &Sample{run: run, turns: soundTurns(run), histories: map[uint32][]history.Record{}}
 	for _, account := range accounts[max(len(accounts)-sampleSize, 0):] {
 		s.histories[account] = nil
 	}
 	return s
+}
+
+// soundTurns has no bad version. Whether one fails depends on names, and outside's is not the real one.
+func soundTurns(run Run) []turn {
+	run.Versions = slices.Clone(run.Versions)
+	for i := range run.Versions {
+		run.Versions[i].Rules.Bad = false
+	}
+	return run.turns()
+}
+
+// turnsBefore goes by the version that r names. Only its index can tell which jobs came first.
+func (s *Sample) turnsBefore(r *history.Record) uint64 {
+	turns := uint64(r.Version - 1)
+	for _, job := range s.run.Jobs {
+		if job.Index < r.Index {
+			turns++
+		}
+	}
+	return turns
 }
 
 // Add keeps an answered record, if it touches the sample.
@@ -64,7 +86,7 @@ func (s *Sample) Add(r *history.Record) {
 	for account := range r.Op.Accounts {
 		if records, ok := s.histories[account]; ok {
 			kept := *r
-			kept.Index, kept.Refusal, kept.Again = 0, nil, history.Receipt{}
+			kept.Index, kept.Refusal, kept.Again = s.turnsBefore(r), nil, history.Receipt{}
 			kept.Reason, kept.Reply = slices.Clone(r.Reason), slices.Clone(r.Reply)
 			s.histories[account] = append(records, kept)
 		}
@@ -100,9 +122,9 @@ func (s *Sample) search(account uint32, records []history.Record) porcupine.Chec
 		r := &records[i]
 		operations = append(operations, porcupine.Operation{Input: r, Call: int64(s.run.earliest(r)), Return: int64(s.run.latest(r))})
 	}
-	one := oneAccount{run: &s.run, account: account, records: records}
+	one := oneAccount{run: &s.run, turns: s.turns, account: account, records: records}
 	return porcupine.CheckOperationsTimeout(porcupine.Model{
-		Init:  func() any { return state{ledger: model.New(), version: 1} },
+		Init:  func() any { return state{ledger: model.New().StartOn(s.run.Versions[0].Rules)} },
 		Step:  func(before, input, _ any) (bool, any) { return one.step(before.(state), input.(*history.Record)) },
 		Equal: func(a, b any) bool { return a.(state).ledger.Equal(b.(state).ledger) },
 	}, operations, searchLimit)
@@ -111,39 +133,39 @@ func (s *Sample) search(account uint32, records []history.Record) porcupine.Chec
 // oneAccount runs the model on one account alone.
 type oneAccount struct {
 	run     *Run
+	turns   []turn
 	account uint32
 	records []history.Record
 }
 
 // A state is the account after some order of some of its commands.
 type state struct {
-	ledger  *model.Ledger
-	version uint32
-	steps   int
+	ledger *model.Ledger
+	turns  uint64
+	steps  int
 }
 
 // step reports whether r can come next, and returns the state after it.
 func (o oneAccount) step(before state, r *history.Record) (bool, state) {
-	// Versions and logged times never go back, so r must be among the earliest
+	// Turns and logged times never go back, so r must be among the earliest
 	// of the commands still to come. That spares the search most blind alleys.
 	earlier := 0
 	for i := range o.records {
-		if other := &o.records[i]; cmp.Or(cmp.Compare(other.Version, r.Version), cmp.Compare(other.Time, r.Time)) < 0 {
+		if other := &o.records[i]; cmp.Or(cmp.Compare(other.Index, r.Index), cmp.Compare(other.Time, r.Time)) < 0 {
 			earlier++
 		}
 	}
-	if earlier > before.steps || int(r.Version) > len(o.run.Versions) {
+	if earlier > before.steps || r.Index > uint64(len(o.turns)) {
 		return false, before
 	}
 	ledger := before.ledger.Clone()
-	for version := before.version; version < r.Version; version++ {
-		// Whether a bad version fails depends on names, and outside's is not the real one.
-		next := &o.run.Versions[version]
-		if ledger.Activate(model.Version{Number: next.Rules.Number}, next.Time) != nil {
+	for next := before.turns; next < r.Index; next++ {
+		if o.turns[next].apply(ledger) != nil {
 			return false, before
 		}
 	}
-	return o.apply(ledger, r), state{ledger, r.Version, before.steps + 1}
+	ledger.Advance(time.Unix(0, r.Time))
+	return o.apply(ledger, r), state{ledger, r.Index, before.steps + 1}
 }
 
 // outside stands for every other account, as the other end of transfers.
@@ -155,7 +177,7 @@ func (o oneAccount) apply(ledger *model.Ledger, r *history.Record) bool {
 	switch {
 	case r.Fate == history.Failed:
 		return true
-	case op.Kind == workload.Provision:
+	case op.Kind.Ranges():
 		op.Account, op.Amount = o.account, 1
 		ledger.Apply(at, o.run.People.Args(op))
 		ledger.Apply(at, &model.OpenArgs{Account: outside})

@@ -35,7 +35,7 @@ func MustPass(t *testing.T, file *workload.File, r *report.Result, err error) {
 	if len(r.Violations) > 0 || r.Unanswered > 0 || r.Commands != commands || r.Checked != commands || r.AccountsChecked != file.Accounts {
 		t.Fatalf("the workload has %d commands and %d accounts, and all must be answered and right", commands, file.Accounts)
 	}
-	if len(r.Upgrades)+len(r.Faults) != len(file.Events) || r.Resent == 0 || r.DigestsCompared == 0 || r.Linearizable == 0 {
+	if len(r.Upgrades)+len(r.Faults)+len(r.Passes) != len(file.Events) || r.Resent == 0 || r.DigestsCompared == 0 || r.Linearizable == 0 {
 		t.Fatal("some event or check did not happen")
 	}
 }

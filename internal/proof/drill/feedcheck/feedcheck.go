@@ -4,6 +4,8 @@
 // history is replayed beside it. Every answered write must be there, once and in order, with the same
 // receipt and arguments, and the keys of its accounts. Anything else in the feed must have the
 // arguments of a write whose client never learned its fate.
+//
+// It also collects the steps and events, for package check to hold to the model's.
 package feedcheck
 
 import (
@@ -39,7 +41,8 @@ const (
 
 // Recording is the feed as one reader got it. Its file has no name, so it vanishes with the process.
 type Recording struct {
-	Lag figures.Histogram // from each write's logged time
+	Lag   figures.Histogram // from each write's logged time
+	Steps *Steps            // or nil, if the rules have none
 
 	violations *check.Violations
 	file       *os.File
@@ -71,9 +74,15 @@ func (rec *Recording) Add(part *client.FeedPart) {
 			continue
 		}
 		rec.through = w.Index
+		if rec.Steps != nil {
+			rec.Steps.add(w, rec.violations)
+			if w.Method == "" || w.Method == "enrol" { // neither is part of the load
+				continue
+			}
+		}
 		rec.Lag.Add(part.Now.Sub(w.Time))
 		told := history.Receipt{Fate: fates[w.Outcome], Version: w.Version, Time: w.Time.UnixNano(), Reason: []byte(w.Reason), Reply: w.Reply.Wire}
-		e := entry{w.Index, rec.hashReceipt(&told), rec.hashCall(w.Method, w.Args.Wire), rec.hashKeys(w.Keys, told.Fate)}
+		e := entry{w.Index, rec.hashReceipt(&told), rec.hashCall(w.Method, w.Args.Wire), rec.hashKeys(accountsOf(w), told.Fate)}
 		rec.text, _ = binary.Append(rec.text[:0], binary.LittleEndian, e[:])
 		rec.writer.Write(rec.text) // Check hears of any error.
 	}
@@ -81,6 +90,14 @@ func (rec *Recording) Add(part *client.FeedPart) {
 		rec.violations.Addf(kind, "%s sent a mark at %d when the feed was already through %d", part.Replica, part.Through, rec.through)
 	}
 	rec.through = max(rec.through, part.Through)
+}
+
+// accountsOf leaves out the keys that are IMSIs.
+func accountsOf(w *feed.Write) [][]byte {
+	if w.Method == "swap_sim" {
+		return w.Keys[:min(1, len(w.Keys))]
+	}
+	return w.Keys
 }
 
 func (rec *Recording) hashReceipt(r *history.Receipt) uint64 {

@@ -82,7 +82,7 @@ func (r *Record) append(b []byte) []byte {
 	for _, n := range [...]uint32{op.Account, op.To, op.Amount, op.Want, r.Clock, r.Client} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
-	if op.Kind == workload.Credit {
+	if op.Kind.Dated() {
 		b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(op.Step)), op.Serial), uint64(op.Number))
 		b = binary.AppendUvarint(b, uint64(op.Made))
 	}
@@ -136,7 +136,7 @@ func (d *decoder) record(r *Record) {
 		Account: d.uint32(), To: d.uint32(), Amount: d.uint32(), Want: d.uint32(),
 	}
 	r.Clock, r.Client = d.uint32(), d.uint32()
-	if r.Op.Kind == workload.Credit {
+	if r.Op.Kind.Dated() {
 		r.Op.Step, r.Op.Serial, r.Op.Number, r.Op.Made = workload.CreditStep(d.byte()), d.uint64(), d.uint32(), d.uint32()
 	}
 	r.Due = time.Duration(d.int64())

@@ -306,7 +306,7 @@ func (s *httpSender) wireForm(a *httpAnswer, method string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	described, reply := description.Find(method), model.NewReply(method, model.Version{Number: 1})
+	described, reply := description.Find(method), model.NewReply(method, model.Version{Number: model.Latest})
 	if described == nil {
 		return nil, fmt.Errorf("version %d has no method %s", a.Version, method)
 	}

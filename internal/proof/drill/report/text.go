@@ -42,6 +42,9 @@ func (r *Result) lines() []line {
 		}
 		add("upgrade "+u.Name, "submitted at %v, active at %v (index %s)%s; p99 %v", u.Submitted, u.Active, Count(u.Index), rewrite, u.P99)
 	}
+	for _, p := range r.Passes {
+		add(p.Name, "began at %v, and the background was done at %v", p.At, p.Done)
+	}
 	for _, f := range r.Faults {
 		add(f.Fault, "%s (%s) at %v, back at %v, caught up at %v; gap %v, %.1f%% of clients within 2 s",
 			f.Target, Names(f.Replicas), f.At, f.Returned, f.CaughtUp, f.Gap, 100*f.ServedWithin2s)
@@ -65,6 +68,9 @@ func (r *Result) lines() []line {
 	if f := r.Feed; f != nil {
 		add("feed", "%s of %s writes are as their clients were told; behind by p50 %v, p99 %v, longest %v; read from %s",
 			Count(f.Matched), Count(f.Writes), f.LagP50, f.LagP99, f.LagMax, Names(f.Sources))
+		for _, t := range slices.Concat(f.Steps, f.Events) {
+			add("in the feed", "%s of %s, under version %d", Count(t.Count), t.Name, t.Version)
+		}
 	}
 	if r.ReplicaPeakRSS > 0 {
 		add("a replica", "at most %.2f cores, %d MiB of memory and %d MiB of disk", r.ReplicaCores, r.ReplicaPeakRSS>>20, r.ReplicaPeakDisk>>20)

@@ -37,7 +37,7 @@ func (v View) Version() (version uint32) {
 // the share of the running one that is done.
 func (v View) Migrated() (most float64) {
 	for _, s := range v {
-		if m := s.Migration; m != nil {
+		if m := s.Migration; m != nil && m.From != m.To {
 			// Rounding up to a whole number would say that it has ended.
 			most = max(most, float64(m.From-1)+float64(m.Converted)/float64(m.Total+1))
 		} else if oldest := s.OldestLayout(); oldest > 0 {

@@ -50,7 +50,7 @@ type generator struct {
 	source  *rand.PCG
 	random  *rand.Rand
 	round   uint64
-	mix     [6]float64 // cumulative weights
+	mix     [len(mixed)]float64 // cumulative weights
 	shuffle shuffle
 }
 
@@ -89,9 +89,7 @@ func (g *generator) runStep(step Step, end Seconds, clients []int, yield func(Co
 
 func (g *generator) op(due Seconds) Op {
 	op := Op{Account: g.account(due)}
-	for x := g.random.Float64() * g.mix[Balance]; op.Kind < Balance && x >= g.mix[op.Kind]; {
-		op.Kind++
-	}
+	op.Kind = g.kind()
 	switch op.Kind {
 	case Usage:
 		g.usage(&op)
@@ -106,8 +104,20 @@ func (g *generator) op(due Seconds) Op {
 		op.Offer = uint8(g.random.IntN(len(offers)))
 	case Transfer:
 		op.To, op.Amount = g.random.Uint32N(g.people.Accounts), g.between(10_000, 2_000_000)
+	case SwapSIM, Lookup:
+		op.Session = uint8(g.random.IntN(simsEach))
 	}
 	return op
+}
+
+func (g *generator) kind() Kind {
+	x := g.random.Float64() * g.mix[len(mixed)-1]
+	for i, sum := range g.mix {
+		if x < sum {
+			return mixed[i]
+		}
+	}
+	return Balance
 }
 
 // usage reports on one of the account's sessions. A report opens its session if

@@ -1,9 +1,12 @@
 package workload
 
 import (
+	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"strconv"
+	"time"
 
 	"example.com/rulebook/examples/lanterna/model"
 )
@@ -11,7 +14,7 @@ import (
 // Kind is a method of Lanterna's rules.
 type Kind uint8
 
-// The kinds. The first six are in the order of a Mix.
+// The kinds.
 const (
 	Usage Kind = iota
 	Charge
@@ -23,16 +26,25 @@ const (
 	Account
 	Credit  // a Usage or a Charge, as it is sent in Diameter
 	Summary // an Account, of whose reply only a summary was kept
+	SwapSIM
+	Lookup
+	Enrol
 )
 
 // ReadOnly reports whether the method stores nothing.
-func (k Kind) ReadOnly() bool { return k == Balance || k == Account || k == Summary }
+func (k Kind) ReadOnly() bool { return k == Balance || k == Account || k == Summary || k == Lookup }
+
+// Dated reports whether its operations have a Made.
+func (k Kind) Dated() bool { return k == Credit || k == Enrol }
+
+// Ranges reports whether the method takes a run of accounts.
+func (k Kind) Ranges() bool { return k == Provision || k == Enrol }
 
 // Op is a method and its arguments, small and free of pointers. Population.Args spells it out.
 type Op struct {
 	Kind                 Kind
 	Service, Zone, Offer uint8
-	Session              uint8
+	Session              uint8  // or which of the account's SIMs
 	Account, To          uint32 // numbered from 0
 	Amount               uint32 // money, units, or a count of accounts
 	Want                 uint32
@@ -41,7 +53,7 @@ type Op struct {
 	Step   CreditStep
 	Serial uint64
 	Number uint32
-	Made   uint32 // in Unix seconds
+	Made   uint32 // in Unix seconds; in an Enrol, when the plan comes due
 }
 
 const (
@@ -62,8 +74,11 @@ var (
 	offers   = [...]string{"data-day", "data-week", "data-month", "talk-month", "text-month"}
 )
 
-// provisionBatch is the most accounts that one command may open.
+// provisionBatch is the most accounts that one command may open or enrol.
 const provisionBatch = 32
+
+// simsEach is how many SIMs an account swaps among. No other account uses them.
+const simsEach = 3
 
 // Population is a workload's accounts.
 type Population struct {
@@ -95,14 +110,24 @@ func (p Population) Name(account uint32) string {
 	return strconv.FormatUint(p.first+uint64(account), 10)
 }
 
+func (op Op) imsi() string { return fmt.Sprintf("0011%d%010d", op.Session, op.Account) }
+
 // Pooled reports whether an account is pooled.
 func (p Population) Pooled(account uint32) bool { return account%p.PooledEvery == 0 }
 
 // Provision yields the operations that open every account.
-func (p Population) Provision() iter.Seq[Op] {
+func (p Population) Provision() iter.Seq[Op] { return p.inRanges(Op{Kind: Provision}) }
+
+// Enrol yields the operations that give every account a plan, which comes due at a whole second.
+func (p Population) Enrol(offer string, at time.Time) iter.Seq[Op] {
+	return p.inRanges(Op{Kind: Enrol, Offer: uint8(slices.Index(offers[:], offer)), Made: uint32(at.Unix())})
+}
+
+func (p Population) inRanges(op Op) iter.Seq[Op] {
 	return func(yield func(Op) bool) {
 		for first := uint32(0); first < p.Accounts; first += provisionBatch {
-			if !yield(Op{Kind: Provision, Account: first, Amount: min(provisionBatch, p.Accounts-first)}) {
+			op.Account, op.Amount = first, min(provisionBatch, p.Accounts-first)
+			if !yield(op) {
 				return
 			}
 		}
@@ -130,7 +155,7 @@ func Summaries(accounts iter.Seq[uint32]) iter.Seq[Op] {
 // Accounts yields the accounts that op reads or writes.
 func (op Op) Accounts(yield func(uint32) bool) {
 	count := uint32(1)
-	if op.Kind == Provision {
+	if op.Kind.Ranges() {
 		count = op.Amount
 	}
 	for i := range count {
@@ -162,6 +187,12 @@ func (p Population) Args(op Op) model.Args {
 		return &model.TransferArgs{Account: account, To: p.Name(op.To), Amount: amount}
 	case Balance:
 		return &model.BalanceArgs{Account: account}
+	case SwapSIM:
+		return &model.SwapSIMArgs{Account: account, IMSI: op.imsi()}
+	case Lookup:
+		return &model.LookupArgs{IMSI: op.imsi()}
+	case Enrol:
+		return &model.EnrolArgs{First: p.first + uint64(op.Account), Count: op.Amount, Offer: offers[op.Offer], At: int64(op.Made)}
 	case Provision:
 		return &model.ProvisionArgs{First: p.first + uint64(op.Account), Count: op.Amount, Seed: p.seed, LowPPM: p.lowPPM, PooledEvery: uint64(p.PooledEvery)}
 	}
