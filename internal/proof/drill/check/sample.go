@@ -12,7 +12,6 @@ import (
 
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/proof/drill/history"
-	"example.com/rulebook/internal/proof/drill/workload"
 )
 
 // The search is exponential in the commands that wait at once, so the sample is

@@ -46,6 +46,15 @@ func TestMistakesAreNamed(t *testing.T) {
 		{`"accounts": 100000`, `"accounts": 0`, "accounts must"},
 		{`"v3"`, `"v5"`, "layouts in order"},
 		{`"v3"`, `"v9"`, "not one of"},
+		{`"accounts"`, `"rules": "v3-wrong", "accounts"`, "not one of v1"},
+		{`"accounts"`, `"rules": "v6", "accounts"`, "layouts in order"},
+		{`"upgrade": "bad"`, `"job": "goodwill", "args": {}`, "v3 has no jobs"},
+		{`"bad"}`, `"v6"}, {"at_s": 2, "upgrade": "v5"}`, "timers it lacks"},
+		{`"bad"}`, `"v6"}, {"at_s": 2, "job": "goodwill", "args": {"region": 1}}`, `unknown field "region"`},
+		{`"upgrade": "bad"`, `"renew": "data-day"`, "no monthly offer"},
+		{`"upgrade": "bad"`, `"renew": "data-month"`, `need "rules"`},
+		{`{"topup": 1}`, `{"lookup": 1}`, `need "rules"`},
+		{`"target"`, `"keep_old": true, "target"`, "go with upgrade"},
 		{`"all"`, `"everyone"`, "target"},
 		{`{"topup": 1}`, `{}`, "rate step 3"},
 		{`"hot_share": 0.1`, `"hot_share": 0.6`, "add up"},
@@ -73,7 +82,7 @@ func near(t *testing.T, what string, got int, want float64) {
 
 func TestCommandsFollowTheFile(t *testing.T) {
 	f := parse(t)
-	var kinds [2][Account]int
+	var kinds [2][Enrol]int
 	var last time.Duration
 	resends := 0
 	busy := [2]map[uint32]int{{}, {}}
@@ -93,10 +102,10 @@ func TestCommandsFollowTheFile(t *testing.T) {
 			resends++
 		}
 	}
-	for kind, weight := range f.Mix.weights() {
-		near(t, "commands of a kind", kinds[0][kind], 500*weight)
+	for i, weight := range f.Mix.weights() {
+		near(t, "commands of a kind", kinds[0][mixed[i]], 500*weight)
 	}
-	if kinds[1] != [Account]int{Topup: 7500} {
+	if kinds[1] != [Enrol]int{Topup: 7500} {
 		t.Errorf("the step with its own mix sent %v", kinds[1])
 	}
 	near(t, "resends", resends, 0.01*(46500+7500))
