@@ -99,14 +99,14 @@ func TestAClonePartsWays(t *testing.T) {
 }
 
 func TestVersions(t *testing.T) {
-	for _, label := range []string{"", "v0", "v6", "v11", "bad", "v1-good"} {
+	for _, label := range []string{"", "v0", "v8", "v11", "bad", "v1-good"} {
 		if _, err := ParseVersion(label); err == nil {
 			t.Errorf("%q was accepted", label)
 		}
 	}
 	s := newStory(t, "v4-bad")
 	for _, l := range []*Ledger{s.ledger, New()} {
-		for _, v := range []Version{{}, {Number: 6}} {
+		for _, v := range []Version{{}, {Number: 8}} {
 			if l.Activate(v, time.Time{}) == nil {
 				t.Errorf("%v was activated", v)
 			}
