@@ -28,11 +28,12 @@ import (
 const drainTime = 5 * time.Second
 
 type options struct {
-	Listen      string          `group:"Diameter" default:"127.0.0.1:3868" placeholder:"HOST:PORT" help:"Where peers connect (default ${default})."`
-	Peer        []diameter.Peer `group:"Diameter" placeholder:"HOST[@NETWORK]" help:"The Origin-Host of a peer that may connect, and where from; repeat it for each. With none, any peer on this machine may."`
-	OriginHost  string          `group:"Diameter" placeholder:"NAME" help:"This gateway's own name, which no other may share. The default is made of the machine's name, the port and the realm."`
-	OriginRealm string          `group:"Diameter" default:"lanterna.example" placeholder:"NAME" help:"The realm of all the gateways (default ${default})."`
-	Watchdog    time.Duration   `group:"Diameter" default:"30s" placeholder:"TIME" help:"Probe a peer after this much silence, and drop it after as much again (default ${default})."`
+	Listen         string          `group:"Diameter" default:"127.0.0.1:3868" placeholder:"HOST:PORT" help:"Where peers connect (default ${default})."`
+	Peer           []diameter.Peer `group:"Diameter" placeholder:"HOST[@NETWORK]" help:"The Origin-Host of a peer that may connect, and where from; repeat it for each. With none, any peer on this machine may."`
+	OriginHost     string          `group:"Diameter" placeholder:"NAME" help:"This gateway's own name, which no other may share. The default is made of the machine's name, the port and the realm."`
+	OriginRealm    string          `group:"Diameter" default:"lanterna.example" placeholder:"NAME" help:"The realm of all the gateways (default ${default})."`
+	Watchdog       time.Duration   `group:"Diameter" default:"30s" placeholder:"TIME" help:"Probe a peer after this much silence, and drop it after as much again (default ${default})."`
+	QuotaThreshold int64           `group:"Diameter" default:"20" placeholder:"PERCENT" help:"Have clients ask for more when so much of a grant is left, from 0 for no threshold to 50 (default ${default})."`
 	// TLSCert, with the two flags after it, proves who each peer is, and hides the traffic. It is off because each peer needs a certificate.
 	// Set it unless the network between them is trusted. Neither its gain nor its cost was measured. See journal/diameter.md.
 	TLSCert string `group:"Diameter" and:"tls" name:"tls-cert" placeholder:"FILE" help:"Speak TLS, with this certificate."`
@@ -71,6 +72,9 @@ func main() {
 
 // Validate is called by kong.
 func (o *options) Validate() error {
+	if o.QuotaThreshold < 0 || o.QuotaThreshold > 50 {
+		return errors.New("--quota-threshold must be from 0 to 50")
+	}
 	if o.Watchdog <= 0 || o.MaxWait <= 0 || o.MaxPending <= 0 {
 		return errors.New("--watchdog, --max-wait and --max-pending must be above zero")
 	}
@@ -115,7 +119,7 @@ func (o *options) run(ctx context.Context) error {
 	listener.Close()
 	o.Listen = listener.Addr().String() // the system may have chosen the port
 	node := o.node(listener.Addr().(*net.TCPAddr).Port)
-	g := gateway.New(cluster, gateway.Config{Node: node, Terms: terms, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, KeepEvents: o.KeepEvents, Log: log})
+	g := gateway.New(cluster, gateway.Config{Node: node, Terms: terms, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, KeepEvents: o.KeepEvents, Threshold: o.QuotaThreshold, Log: log})
 	server := &diameter.Server{Node: node, Peers: o.Peer, Watchdog: o.Watchdog, Handle: g.Handle, Log: log}
 	if o.Monitor != "" {
 		if err := monitor(ctx, o.Monitor, g, server); err != nil {

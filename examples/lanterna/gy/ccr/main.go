@@ -19,7 +19,7 @@ import (
 
 type options struct {
 	Type       string `arg:"" enum:"initial,update,termination,event" help:"One of ${enum}."`
-	Subscriber string `arg:"" help:"A phone number, without its +."`
+	Subscriber string `arg:"" help:"A phone number, without its +, or imsi: and an IMSI."`
 	Service    string `arg:"" enum:"data,voice,sms" help:"One of ${enum}, counted in octets, seconds or messages."`
 
 	Session string        `required:"" placeholder:"ID" help:"The Session-Id."`
@@ -111,6 +111,9 @@ func (o *options) request() *credit.Request {
 		Session: o.Session, Kind: kinds[o.Type], Number: o.Number, Subscriber: o.Subscriber, Context: service.context,
 		Services: []credit.Service{entry}, WantsReceipt: true,
 	}
+	if imsi, ok := strings.CutPrefix(o.Subscriber, "imsi:"); ok {
+		r.Subscriber, r.IMSI = "", imsi
+	}
 	if !o.Made.IsZero() {
 		r.Made = uint32(o.Made.Unix())
 	}
@@ -133,6 +136,9 @@ func (o *options) print(answer credit.Answer) {
 			}
 			if grant.Final {
 				fmt.Print(", final")
+			}
+			if left := grant.Threshold.Of(service.unit); left > 0 {
+				fmt.Print(", ask again with ", left, " left")
 			}
 			fmt.Println()
 		}

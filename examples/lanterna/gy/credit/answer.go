@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"math"
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
@@ -25,6 +26,8 @@ type Grant struct {
 	Units    Units
 	ValidFor time.Duration
 	Final    bool // the service must end once these units are used
+	// Threshold has the client ask for more when so many units are left, and go on using those until it is answered.
+	Threshold Units
 }
 
 // A Receipt says where a request stands in the ledger. Its money is in millionths.
@@ -88,6 +91,11 @@ func (g *Grant) addTo(m *diameter.Message) {
 	if g.Final {
 		entry = append(entry, finalUnit.Group(finalUnitAction.Number(terminate))...)
 	}
+	for unit, threshold := range thresholds {
+		if left := g.Threshold.Of(Unit(unit)); left > 0 {
+			entry = append(entry, threshold.Number(uint64(min(left, math.MaxUint32)))...)
+		}
+	}
 	g.place(m, entry)
 }
 
@@ -111,8 +119,14 @@ func ReadAnswer(m *diameter.Message) Answer {
 }
 
 func readGrant(entry diameter.AVPs, label Label) Grant {
-	return Grant{
+	g := Grant{
 		Label: label, Result: uint32(entry.Number(diameter.ResultCode)), Units: readUnits(entry, grantedUnits),
 		ValidFor: time.Duration(entry.Number(validityTime)) * time.Second, Final: entry.Has(finalUnit),
 	}
+	for unit, threshold := range thresholds {
+		if entry.Has(threshold) {
+			g.Threshold.add(entry.Number(threshold), Unit(unit))
+		}
+	}
+	return g
 }

@@ -49,6 +49,13 @@ var (
 		Seconds: diameter.Define(0, avp.CCTime, diameter.Uint32),
 	}
 
+	// These are 3GPP's. They go without the M flag, so that a client which knows only the RFC ignores them.
+	thresholds = [...]diameter.Attribute{
+		Octets:  diameter.DefineOptional(diameter.Vendor3GPP, avp.VolumeQuotaThreshold, diameter.Uint32),
+		Events:  diameter.DefineOptional(diameter.Vendor3GPP, avp.UnitQuotaThreshold, diameter.Uint32),
+		Seconds: diameter.DefineOptional(diameter.Vendor3GPP, avp.TimeQuotaThreshold, diameter.Uint32),
+	}
+
 	serviceInformation = diameter.Define(diameter.Vendor3GPP, avp.ServiceInformation, diameter.Grouped)
 	psInformation      = diameter.Define(diameter.Vendor3GPP, avp.PSInformation, diameter.Grouped)
 	servingNetwork     = diameter.Define(diameter.Vendor3GPP, avp.TGPPSGSNMCCMNC, diameter.Text)

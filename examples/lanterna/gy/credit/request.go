@@ -34,9 +34,10 @@ const (
 	SMS        = "32274@3gpp.org"
 )
 
-// The values of Subscription-Id-Type that can hold a phone number.
+// The values of Subscription-Id-Type that are read.
 const (
 	e164   = 0
+	imsi   = 1
 	sipURI = 2
 )
 
@@ -51,6 +52,7 @@ type Request struct {
 	Number  uint32
 	// Subscriber is a phone number in E.164 form without its +, or empty if no Subscription-Id holds one.
 	Subscriber string
+	IMSI       string // or empty
 	Context    string
 	Network    string // the MCC and MNC of the serving network, if they are given
 	Services   []Service
@@ -80,6 +82,7 @@ func ReadRequest(m *diameter.Message) (Request, *Answer) {
 		Kind:         Kind(avps.Number(requestType)),
 		Number:       uint32(avps.Number(requestNumber)),
 		Subscriber:   phoneNumber(avps),
+		IMSI:         imsiIn(avps),
 		Context:      avps.Text(serviceContext),
 		Network:      cmp.Or(avps.Group(serviceInformation).Group(psInformation).Text(servingNetwork), avps.Text(servingNetwork)),
 		Made:         unixTime(uint32(avps.Number(eventTimestamp))),
@@ -166,6 +169,15 @@ func phoneNumber(avps diameter.AVPs) (number string) {
 	return number
 }
 
+func imsiIn(avps diameter.AVPs) string {
+	for v := range avps.All(subscription) {
+		if id := v.Members(); id.Number(subscriptionType) == imsi {
+			return id.Text(subscriptionData)
+		}
+	}
+	return ""
+}
+
 // numberIn returns the number in an address such as sip:+447700900001@example.net, or else "".
 func numberIn(uri string) string {
 	_, user, _ := strings.Cut(uri, ":")
@@ -188,8 +200,14 @@ func (r *Request) Message(from diameter.Node) *diameter.Message {
 	m.Header.CommandFlags |= diam.ProxiableFlag
 	m.Add(
 		diameter.DestinationRealm.Text(from.Realm), diameter.AuthApplicationID.Number(diameter.Application), serviceContext.Text(r.Context),
-		requestType.Number(uint64(r.Kind)), requestNumber.Number(uint64(r.Number)), subscriber(e164, r.Subscriber),
+		requestType.Number(uint64(r.Kind)), requestNumber.Number(uint64(r.Number)),
 	)
+	if r.Subscriber != "" || r.IMSI == "" {
+		m.Add(subscriber(e164, r.Subscriber))
+	}
+	if r.IMSI != "" {
+		m.Add(subscriber(imsi, r.IMSI))
+	}
 	for _, s := range r.Services {
 		var entry diameter.AVPs
 		if s.Asks {

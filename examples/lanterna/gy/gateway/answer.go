@@ -112,3 +112,13 @@ func (c *call) addGrants(answer *credit.Answer, r *credit.Request, reply *tariff
 		answer.Grants = append(answer.Grants, grant)
 	}
 }
+
+// addThresholds gives one to each grant that can be renewed. 3GPP has no place for one outside a Multiple-Services-Credit-Control.
+func (c *call) addThresholds(answer *credit.Answer, percent int64) {
+	for i := range answer.Grants {
+		g, unit := &answer.Grants[i], c.entries[i].unit
+		if renewable := g.ValidFor > 0 && !g.Final; renewable && !g.Bare {
+			g.Threshold = credit.Amount(g.Units.Of(unit)*percent/100, unit)
+		}
+	}
+}

@@ -52,6 +52,14 @@ func SessionNumber(session string) uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
+// accountOf leaves it to the rules to look up an IMSI, so that no swap of SIMs can come between that and the charge.
+func accountOf(r *credit.Request) string {
+	if r.Subscriber == "" && r.IMSI != "" {
+		return tariff.IMSIPrefix + r.IMSI
+	}
+	return r.Subscriber
+}
+
 // callOf turns a request into a call of the rules, or else returns the answer that refuses it.
 func (t *Terms) callOf(r *credit.Request) (_ *call, refusal *credit.Answer) {
 	begins := r.Kind == credit.Event || r.Kind == credit.Initial
@@ -59,7 +67,7 @@ func (t *Terms) callOf(r *credit.Request) (_ *call, refusal *credit.Answer) {
 		return nil, credit.RefuseUndated("an event or an initial request needs an Event-Timestamp, unless the gateway has --accept-undated")
 	}
 	c := &call{entries: make([]placement, len(r.Services)), args: &tariff.CreditRequest{
-		Account: r.Subscriber, Kind: r.Kind.String(), Session: SessionNumber(r.Session), Number: r.Number,
+		Account: accountOf(r), Kind: r.Kind.String(), Session: SessionNumber(r.Session), Number: r.Number,
 		Zone: t.zoneOf(r.Network), Services: make([]tariff.ServiceUse, 0, len(r.Services)), Made: r.Made,
 	}}
 	rate := t.rateReport
