@@ -59,14 +59,14 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 		return Swapped{}, errIMSITaken
 	}
 	previous := a.IMSI
+	a.IMSI = args.IMSI
+	tx.Put(args.Account, record)
 	if s, err := o.findSIM(tx.View, previous); err == nil && s.Account == args.Account {
 		o.sims.Put(tx.At(previous), &sim{Account: args.Account, Retired: true})
 		o.forgetting.Set(tx.At(previous), nanoseconds(a.now+retiredLasts))
 	}
 	o.sims.Put(tx.At(args.IMSI), &sim{Account: args.Account})
 	o.forgetting.Set(tx.At(args.IMSI), 0)
-	a.IMSI = args.IMSI
-	tx.Put(args.Account, record)
 	return Swapped{previous}, nil
 }
 
