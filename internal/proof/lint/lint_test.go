@@ -14,7 +14,7 @@ var layers = []string{
 	"internal/proof/known",
 	"internal/schema/snake", "sdk", "api/protocol", "api/voters", "api/status", "api/plan", "internal/release", "internal/schema", "api/feed",
 	"internal/sandbox/meter", "internal/sheet", "internal/sandbox",
-	"internal/machine/crew", "internal/machine/pages", "internal/machine/table", "internal/machine/kept", "internal/machine",
+	"internal/machine/crew", "internal/machine/pages", "internal/machine/entry", "internal/machine/table", "internal/machine/kept", "internal/machine",
 	"internal/rehearsal/past", "internal/rehearsal",
 	"internal/text", "internal/build", "internal/proof/cache", "sdk/sdktest", ".",
 	"internal/cluster", "internal/decimal", "internal/size", "internal/socket", "internal/stall",
