@@ -41,12 +41,17 @@ type link struct {
 	people workload.Population
 	method *client.Method
 
-	mu       sync.Mutex
-	sessions sessions
-	conns    []*diameter.Conn // by preference; nil while a gateway is out of reach
-	calls    map[uint32]*call // by hop-by-hop id
-	lastID   uint32
-	closed   bool
+	// All the load's lanes send on every link. If they took mu, the reader would get one turn in a dozen, and answers would pile up.
+	numbering sync.Mutex
+	sessions  sessions
+	numbered  []*call // that have yet to begin
+	beginning bool    // a goroutine is seeing to them
+
+	mu     sync.Mutex
+	conns  []*diameter.Conn // by preference; nil while a gateway is out of reach
+	calls  map[uint32]*call // by hop-by-hop id
+	lastID uint32
+	closed bool
 }
 
 // A call is a request that has no answer yet.
@@ -56,6 +61,7 @@ type call struct {
 	request *credit.Request
 	done    func(load.Result)
 	began   time.Time
+	isCopy  bool
 
 	again    bool           // it may have been sent before, and so takes the T flag
 	unknown  bool           // an earlier attempt may have run
@@ -166,32 +172,63 @@ func (l *link) attempt(c *call, from int) {
 	c.over.Send(m)
 }
 
-// send numbers and dates a report or a charge, and sends it. All happens under the lock, so that numbers leave in order.
+// send numbers and dates a report or a charge, and sends it. Numbers leave in order.
 func (l *link) send(r *load.Request, done func(load.Result)) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.numbering.Lock()
+	defer l.numbering.Unlock()
 	r.Op = l.sessions.next(r.Op)
 	r.Op.Made = uint32(time.Now().Unix())
 	r.Args = l.people.Args(r.Op)
-	l.begin(&call{Request: r, done: done}, 0)
+	l.queue(&call{Request: r, done: done})
 }
 
 // sendCopy sends a request again, to another gateway than the usual one.
 func (l *link) sendCopy(r *load.Request, flagged bool, done func(load.Result)) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.begin(&call{Request: r, done: done, again: flagged}, l.firstUp(0)+1)
+	l.numbering.Lock()
+	defer l.numbering.Unlock()
+	l.queue(&call{Request: r, done: done, again: flagged, isCopy: true})
 }
 
-func (l *link) begin(c *call, from int) {
+func (l *link) queue(c *call) {
+	l.numbered = append(l.numbered, c)
+	if !l.beginning {
+		l.beginning = true
+		go l.beginNumbered()
+	}
+}
+
+func (l *link) beginNumbered() {
+	for calls := l.takeNumbered(); calls != nil; calls = l.takeNumbered() {
+		for _, c := range calls {
+			l.begin(c)
+		}
+	}
+}
+
+func (l *link) takeNumbered() []*call {
+	l.numbering.Lock()
+	defer l.numbering.Unlock()
+	calls := l.numbered
+	l.numbered, l.beginning = nil, calls != nil
+	return calls
+}
+
+func (l *link) begin(c *call) {
+	c.began, c.request = time.Now(), requestOf(c.Op, c.Args.(*model.CreditControlArgs))
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.closed {
 		go c.done(load.Failed(&client.Error{Code: client.CodeClosed}))
 		return
 	}
 	l.lastID++
-	c.id, c.began, c.request = l.lastID, time.Now(), requestOf(c.Op, c.Args.(*model.CreditControlArgs))
+	c.id = l.lastID
 	l.calls[c.id] = c
-	l.attempt(c, from)
+	if c.isCopy {
+		l.attempt(c, l.firstUp(0)+1)
+	} else {
+		l.attempt(c, 0)
+	}
 }
 
 func (l *link) receive(from *diameter.Conn, m *diameter.Message) {
@@ -216,7 +253,9 @@ func (l *link) settle(from *diameter.Conn, id uint32, answer *credit.Answer) *ca
 		}
 		return nil
 	case result == diam.UnknownSessionID, answer.Reason == "unknown_session", result != diam.Success && c.Op.Step == workload.Initial:
+		l.numbering.Lock()
 		l.sessions.failed(c.Op)
+		l.numbering.Unlock()
 	}
 	delete(l.calls, id)
 	return c
