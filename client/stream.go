@@ -12,6 +12,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/framed"
+	"example.com/rulebook/internal/socket"
 )
 
 const connectWithin = 20 * time.Second // as gRPC allows
@@ -46,7 +47,7 @@ func (c *Client) runFramed(l *link) error {
 	defer raw.Close()
 	defer context.AfterFunc(l.ctx, func() { raw.Close() })()
 	config.NextProtos = []string{framed.Protocol, "h2"}
-	conn := tls.Client(raw, config)
+	conn := tls.Client(socket.Wrap(raw), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err
 	}
