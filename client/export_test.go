@@ -9,7 +9,7 @@ import (
 func (c *Client) SkewClock(by time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.clusterTime += int64(by)
+	c.clock.atStart.Add(int64(by))
 }
 
 // UpgradeAfterAStrayAttempt upgrades as if an attempt had taken effect without the client hearing of it.

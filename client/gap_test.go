@@ -52,7 +52,8 @@ func TestTheLeastGapHoldsUpOnlyCallersWhoDoNotWait(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			d := newDesk(t)
 			l := d.link
-			l.ctx, l.wake, l.hurry, d.learnedAt = t.Context(), make(chan struct{}, 1), make(chan struct{}, 1), time.Now()
+			l.ctx, l.wake, l.hurry = t.Context(), make(chan struct{}, 1), make(chan struct{}, 1)
+			d.clock.set(1, time.Now())
 			d.preferred = []Replica{{}}
 			d.hear(l, &api.Answers{Descriptions: map[uint32][]byte{1: []byte(`{"name": "bank", "layout": 1, "record": {"kind": "struct"},
 				"methods": [{"name": "get", "args": {"kind": "struct"}, "reply": {"kind": "struct"}}]}`)}})

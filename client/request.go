@@ -135,7 +135,7 @@ func (c *Client) ping(ctx context.Context, rpc api.RulebookClient) (version uint
 		return 0, err
 	}
 	c.mu.Lock()
-	c.clusterTime, c.learnedAt = reply.Time, time.Now()
+	c.clock.set(reply.Time, time.Now())
 	c.mu.Unlock()
 	return reply.Version, c.fetch(ctx, rpc, reply.Version)
 }
