@@ -36,6 +36,7 @@ type place struct {
 	since   time.Time
 	element *list.Element
 	long    bool
+	behind  int // how many others were waiting when it came
 }
 
 // enter returns a request's place, to be given to leave, or nil if it is refused.
@@ -61,6 +62,7 @@ func (a *admission) enter(peer string, kind credit.Kind, now time.Time) *place {
 		a.peers = map[string]*list.List{}
 	}
 	a.peers[p.peer], p.element = own, own.PushBack(p)
+	p.behind = a.total
 	a.total++
 	return p
 }
