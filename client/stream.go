@@ -12,7 +12,6 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/framed"
-	"example.com/rulebook/internal/socket"
 )
 
 const connectWithin = 20 * time.Second // as gRPC allows
@@ -47,7 +46,7 @@ func (c *Client) runFramed(l *link) error {
 	defer raw.Close()
 	defer context.AfterFunc(l.ctx, func() { raw.Close() })()
 	config.NextProtos = []string{framed.Protocol, "h2"}
-	conn := tls.Client(socket.Wrap(raw), config)
+	conn := tls.Client(raw, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err
 	}
