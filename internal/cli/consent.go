@@ -39,3 +39,11 @@ func (c consent) confirm(ctx context.Context, question string) error {
 	}
 	return nil
 }
+
+// confirmAtTerminal asks only a person. It is for a command whose arguments already spell out all that it does.
+func (c consent) confirmAtTerminal(ctx context.Context, question string) error {
+	if !isTerminal(os.Stdin) {
+		return nil
+	}
+	return c.confirm(ctx, question)
+}

@@ -19,6 +19,7 @@ type jobCommand struct {
 	ID        string `placeholder:"ID" help:"Your name for this run. The cluster keeps it for ever, and starts no second job under it."`
 	DryRun    bool   `help:"Say what the job would do, and change nothing."`
 	NoWait    bool   `help:"Return once the job has started."`
+	consent
 	target
 }
 
@@ -34,7 +35,7 @@ func (c *jobCommand) Validate() error {
 }
 
 func (*jobCommand) Help() string {
-	return `A job runs once on every row that its table has at the start. Every later call sees the result at once, and the background gets to the other rows at up to 50,000 a second. It cannot be undone, so try it with --dry-run first.
+	return `A job runs once on every row that its table has at the start. Every later call sees the result at once, and the background gets to the other rows at up to 50,000 a second. It cannot be undone, so try it with --dry-run first. At a terminal, the command asks before it starts one.
 
 The command waits until the job has ended or is paused, and fails if the job failed for any key. If it is interrupted, the cluster carries on: repeat it to follow the job again. ` + "`rulebook migration pause`" + ` stops the background.
 
@@ -63,6 +64,9 @@ func (c *jobCommand) Run(ctx context.Context, out *output) error {
 }
 
 func (c *jobCommand) run(ctx context.Context, cluster *client.Client, arguments json.RawMessage, out *output) error {
+	if err := c.confirmAtTerminal(ctx, fmt.Sprintf("Run %s on every row, unless %s has been started already? It cannot be undone.", c.Name, c.ID)); err != nil {
+		return err
+	}
 	if err := cluster.StartJob(ctx, c.Name, c.ID, arguments); client.Unknown(err) {
 		return fmt.Errorf("%w\nRepeat the command with the same --id: the job starts only once", err)
 	} else if err != nil {

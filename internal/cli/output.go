@@ -11,6 +11,8 @@ import (
 	"text/tabwriter"
 	"unicode"
 
+	"github.com/mattn/go-isatty"
+
 	"example.com/rulebook/client"
 )
 
@@ -78,10 +80,7 @@ func (o *output) fail(err error) {
 	o.result(failure, nil)
 }
 
-func isTerminal(f *os.File) bool {
-	info, err := f.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
-}
+func isTerminal(f *os.File) bool { return isatty.IsTerminal(f.Fd()) }
 
 // count writes a number with its thousands apart.
 func count(n uint64) string {

@@ -17,6 +17,7 @@ import (
 type tablesCommand struct {
 	Action string `arg:"" optional:"" enum:"show,drop" default:"show" help:"One of ${enum}."`
 	Table  string `arg:"" optional:"" help:"The kept table to drop, such as record@1."`
+	consent
 	target
 }
 
@@ -31,7 +32,7 @@ func (c *tablesCommand) Validate() error {
 func (*tablesCommand) Help() string {
 	return `It counts the rows of each table and list. The size of the table "record" includes all keys and timers.
 
-"drop" deletes for good the rows that ` + "`upgrade --keep-old`" + ` kept, and waits until they have gone. It takes only such a table. If it is interrupted, the cluster carries on.
+"drop" deletes for good the rows that ` + "`upgrade --keep-old`" + ` kept, and waits until they have gone. It takes only such a table, and at a terminal it asks first. If it is interrupted, the cluster carries on.
 
 	rulebook tables
 	rulebook tables drop record@1`
@@ -56,6 +57,9 @@ func (c *tablesCommand) Run(ctx context.Context, out *output) error {
 }
 
 func (c *tablesCommand) drop(ctx context.Context, cluster *client.Client) error {
+	if err := c.confirmAtTerminal(ctx, fmt.Sprintf("Delete the rows of %s for good? No later conversion could use them.", c.Table)); err != nil {
+		return err
+	}
 	if err := cluster.DropTable(ctx, c.Table); err != nil {
 		return err
 	}
