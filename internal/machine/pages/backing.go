@@ -1,6 +1,10 @@
 package pages
 
-import "unsafe"
+import (
+	"runtime"
+	"sync/atomic"
+	"unsafe"
+)
 
 // The system backs memory a huge page at a time, which in a virtual machine can take milliseconds.
 // So a pool has that done in the background, ahead of need. It changes no byte.
@@ -9,7 +13,8 @@ const (
 	// The lead grows with the pool, since a view makes its table copy every index within seconds.
 	// It has a bound, since it adds to the pool's peak.
 	leastLead, mostLead, leadShare = 4 * hugePage, 256 * hugePage, 32
-	mostBackers                    = 4
+	// A backer keeps one of Go's processors while it waits for the system.
+	mostBackers, processorsPerBacker = 4, 4
 )
 
 type backing struct {
@@ -23,15 +28,30 @@ func (p *Pool) lead() ID { return min(leastLead+(p.highest-p.skipped)/leadShare,
 func (p *Pool) backAhead() {
 	b := &p.backing
 	b.next = max(b.next, p.highest+hugePage)
-	if b.backers == 0 || b.backers < mostBackers && b.next <= p.highest+p.lead()/2 {
+	if b.backers == 0 || b.next <= p.highest+p.lead()/2 && roomBeside(b.backers) {
 		b.backers++
 		p.Hold()
 		go func() {
 			defer p.Release()
 			for first := p.nextToBack(); first != nil; first = p.nextToBack() {
-				populate(unsafe.Slice((*byte)(unsafe.Pointer(first)), hugePage*pageBytes))
+				touch(unsafe.Slice(first, hugePage))
+				runtime.Gosched()
 			}
 		}()
+	}
+}
+
+func roomBeside(backers int) bool {
+	return backers < mostBackers && backers*processorsPerBacker < runtime.GOMAXPROCS(0)
+}
+
+// touch has the system back some pages, even if another goroutine has begun to write them.
+//
+// Asking Linux to do that, with MADV_POPULATE_WRITE, locks the process's memory map. Go's heap
+// then cannot grow, and commands stand still for tens of milliseconds. See journal/the-sweeps-stalls.md.
+func touch(pages []page) {
+	for i := range pages {
+		atomic.AddInt64(&pages[i].label, 0)
 	}
 }
 

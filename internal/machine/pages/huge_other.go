@@ -3,5 +3,3 @@
 package pages
 
 func preferHugePages([]byte) {}
-
-func populate([]byte) {}
