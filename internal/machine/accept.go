@@ -89,7 +89,7 @@ func (m *Machine) apply(d *draft) error {
 // accept makes a draft's changes. The state's totals count them at once, and the commit stores them.
 func (m *Machine) accept(d *draft) error {
 	if d.called {
-		if err := m.acceptCall(&d.execution); err != nil {
+		if err := m.acceptCall(&d.order, &d.execution); err != nil {
 			return err
 		}
 	}
@@ -104,12 +104,12 @@ func (m *Machine) accept(d *draft) error {
 	return nil
 }
 
-func (m *Machine) acceptCall(e *execution) error {
+func (m *Machine) acceptCall(o *order, e *execution) error {
 	if e.reports {
 		m.reportFailures(e.failures)
 	}
 	if !e.wake { // or the pace of wakes would decide a probation
-		if err := m.watch(e); err != nil {
+		if err := m.watch(o, e); err != nil {
 			return err
 		}
 	}

@@ -73,12 +73,18 @@ func (m *Machine) countRecent(e *execution) {
 }
 
 // compare counts a call towards its method's trial, and fails the probation if it makes a jump. After an error nothing has changed.
-func (m *Machine) compare(e *execution, tally protocol.Tally) (jumped bool, err error) {
+func (m *Machine) compare(o *order, e *execution, tally protocol.Tally) (jumped bool, err error) {
 	if len(m.methods.trials) == 0 {
 		return false, nil
 	}
 	trial := m.methods.trials[e.position]
-	outcome := trial.Count(e.caller, e.counted(), m.methods.limits)
+	outcome := trial.Count(e.caller, e.counted(), m.methods.limits, func() (opinion outcomes.Opinion) {
+		opinion, err = m.secondOpinion(o)
+		return opinion
+	})
+	if err != nil {
+		return false, err
+	}
 	if outcome == "" {
 		m.methods.trials[e.position] = trial
 		return false, nil
@@ -184,6 +190,9 @@ func (c *methodCounts) encode(e *encoder, level int) {
 		e.outcomes(t.Before)
 		e.outcomes(t.Now)
 		e.uint32(uint32(t.Main))
+		e.uint32(t.Inquiry.After)
+		e.uint32(t.Inquiry.Asked)
+		e.uint32(t.Inquiry.Accepted)
 		for _, g := range t.Others {
 			e.uint32(uint32(g.First))
 			e.outcomes(g.Outcomes)
@@ -201,6 +210,7 @@ func (c *methodCounts) decode(d *decoder, u *upgrades) {
 	}
 	for range d.allOrNone(len(u.active().Description.Methods)) {
 		t := outcomes.Trial{Before: d.outcomes(), Now: d.outcomes(), Main: outcomes.Caller(d.uint32())}
+		t.Inquiry = outcomes.Inquiry{After: d.uint32(), Asked: d.uint32(), Accepted: d.uint32()}
 		for i := range t.Others {
 			t.Others[i] = outcomes.Group{First: outcomes.Caller(d.uint32()), Outcomes: d.outcomes()}
 		}

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -21,6 +22,12 @@ func (a *author) addNothing(n int, by string) {
 	for range n {
 		a.apply(c)
 	}
+}
+
+func (a *author) addAsShop(key string, amount int) {
+	c := call(a.t, a.m, "add", `{"key": %q, "amount": %d}`, key, amount)
+	c.By = "shop"
+	a.apply(c)
 }
 
 func (a *author) expectVerdict(number uint32, verdict protocol.Verdict, jump protocol.Jump) {
@@ -61,6 +68,27 @@ func composeJumps(t *testing.T, seed uint64) []moment {
 	a.activate("dearer", onProbation(""))
 	a.addNothing(150, "mallory")
 	a.expectVerdict(8, protocol.ProbationPassed, protocol.Jump{})
+
+	// The previous rules would decline these too.
+	a.apply(Command{Kind: Rollback, Replaces: 8})
+	a.addNothing(100, "shop")
+	a.activate("dearer", onProbation(""))
+	for range 150 {
+		a.addAsShop("empty", -1)
+	}
+	a.expectVerdict(10, protocol.ProbationPassed, protocol.Jump{})
+
+	// They would take each withdrawal only after the payment just before it.
+	a.apply(Command{Kind: Rollback, Replaces: 10})
+	a.addNothing(3, "shop")
+	longer := onProbation("")
+	longer.Probation.Window = 200
+	a.activate("fee", longer)
+	for i := range 100 {
+		a.addAsShop(fmt.Sprint("new", i), 1000)
+		a.addAsShop(fmt.Sprint("new", i), -999)
+	}
+	a.expectVerdict(12, protocol.ProbationFailed, protocol.Jump{Method: "add", Outcome: "declined", Before: protocol.Outcomes{Calls: 3}, Now: protocol.Outcomes{Calls: 180, Declined: 90}})
 	return a.history
 }
 

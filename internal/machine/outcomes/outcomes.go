@@ -4,14 +4,19 @@
 // of the calls, and a change to any constant here but Usual needs a new format level.
 package outcomes
 
-import "example.com/rulebook/api/protocol"
+import (
+	"math"
+
+	"example.com/rulebook/api/protocol"
+)
 
 // Whole is a share of 100%.
 const Whole = 10_000
 
 // Limits say how far a method's shares may rise, in parts of Whole. A limit of Whole is never passed.
 type Limits struct {
-	// Declined is the part of the way from the earlier share to 100% that the share of declined calls may go.
+	// Declined is the part of the way from the earlier share to 100% that the share of declined calls may go,
+	// if the previous rules cannot give a second opinion.
 	Declined uint32
 	// Failed is the share of calls that may fail, unless twice the earlier share is more.
 	Failed uint32
@@ -23,10 +28,12 @@ var Usual = Limits{Declined: 9000, Failed: 20}
 const (
 	// remembered is the number of a method's calls at which its counts are halved, so that old calls fade.
 	remembered = 1 << 16
-	// leastBefore is the number of calls that a method needs under the version before, to be compared at all.
+	// leastBefore is the number of calls that a method needs under the version before, for its declines to count without a second opinion.
 	leastBefore = 100
+	// Once the share of declined calls has gone this part of the way to 100%, so many of them get a second opinion.
+	doubted, opinions = Whole / 4, 64
 	// So many calls beyond a limit are put down to chance.
-	spareDeclines, spareFailures = 8, 10
+	spareDoubts, spareDeclines, spareFailures = 13, 8, 10
 	// The calls that remain without one caller need only bear out what all of them have shown.
 	spareOfTheRest = 2
 	// unseenFailures are added to those of the version before, which may have been lucky in few calls.
@@ -63,9 +70,6 @@ func (r *Recent) Count(by Caller, call protocol.Outcomes) {
 
 // Trial returns the start of the method's trial under the next version.
 func (r *Recent) Trial() Trial {
-	if r.Calls < leastBefore {
-		return Trial{}
-	}
 	t := Trial{Before: r.Outcomes}
 	if r.Lead > r.OK()/4 {
 		t.Main = r.Leader
@@ -81,7 +85,24 @@ type Trial struct {
 	Before, Now protocol.Outcomes
 	Main        Caller // it sent over a quarter of the calls that ended ok before; 0 if none stood out
 	Others      [8]Group
+	Inquiry     Inquiry
 }
+
+// An Inquiry tells whether the rules or the calls are why more are declined. The share alone cannot: a rush of empty accounts raises it too.
+type Inquiry struct {
+	After           uint32 // it waits for so many calls of the trial, since an earlier one has cleared the rules
+	Asked, Accepted uint32 // declined calls that the previous rules have run, and those of them that they would have accepted
+}
+
+// An Opinion is what the previous rules make of a call that the new ones have declined.
+type Opinion uint8
+
+// The opinions.
+const (
+	CannotRun Opinion = iota // as after a change of layout
+	WouldAccept
+	WouldNotAccept
+)
 
 // Group holds all the calls of its first caller. Once every group has one, later callers share them.
 type Group struct {
@@ -90,7 +111,8 @@ type Group struct {
 }
 
 // Count adds one call. It returns protocol.JumpDeclined or protocol.JumpFailed if that call makes a jump, and otherwise "".
-func (t *Trial) Count(by Caller, call protocol.Outcomes, l Limits) string {
+// It may ask for a second opinion on the call.
+func (t *Trial) Count(by Caller, call protocol.Outcomes, l Limits, ask func() Opinion) string {
 	if t.Before.Calls == 0 {
 		return ""
 	}
@@ -100,12 +122,31 @@ func (t *Trial) Count(by Caller, call protocol.Outcomes, l Limits) string {
 		g.Outcomes = g.Plus(call)
 	}
 	switch {
-	case call.Declined > 0 && t.withoutAnyOne(l, excessDeclines, spareDeclines):
+	case call.Declined > 0 && t.declinesJump(l, ask):
 		return protocol.JumpDeclined
 	case call.Failed > 0 && t.withoutAnyOne(l, excessFailures, spareFailures):
 		return protocol.JumpFailed
 	}
 	return ""
+}
+
+func (t *Trial) declinesJump(l Limits, ask func() Opinion) bool {
+	if t.Now.Calls <= t.Inquiry.After || !t.withoutAnyOne(Limits{Declined: doubted}, excessDeclines, spareDoubts) {
+		return false
+	}
+	switch ask() {
+	case CannotRun:
+		return t.Before.Calls >= leastBefore && t.withoutAnyOne(l, excessDeclines, spareDeclines)
+	case WouldAccept:
+		t.Inquiry.Accepted++
+	}
+	if t.Inquiry.Asked++; t.Inquiry.Asked < opinions {
+		return false
+	}
+	rise := excessDeclines(Limits{}, t.Before, t.Now)
+	byTheRules := int64(t.Now.Declined) * int64(t.Inquiry.Accepted) / opinions
+	t.Inquiry = Inquiry{After: 2 * min(t.Now.Calls, math.MaxInt32)} // so that a long rush has few calls run twice
+	return 2*byTheRules > rise
 }
 
 func (t *Trial) groupOf(by Caller) *Group {

@@ -22,6 +22,16 @@ type ending struct {
 	protocol.Outcomes
 }
 
+func (e ending) opinion(keepsLayout bool) outcomes.Opinion {
+	switch {
+	case !keepsLayout:
+		return outcomes.CannotRun
+	case e.OK() > 0:
+		return outcomes.WouldAccept
+	}
+	return outcomes.WouldNotAccept
+}
+
 // endings returns those of a workload's first calls, under one version.
 func endings(t *testing.T, f workload.File, label string, calls int) (all []ending) {
 	f.Accounts = min(f.Accounts, calls)
@@ -61,6 +71,13 @@ func declinesCharges(e ending, _ uint32) protocol.Outcomes {
 	return e.Outcomes
 }
 
+func declinesHalfTheCharges(e ending, victims uint32) protocol.Outcomes {
+	if rand.NewPCG(uint64(e.account)<<32|uint64(e.client), uint64(victims)).Uint64()%2 == 0 {
+		return declinesCharges(e, victims)
+	}
+	return e.Outcomes
+}
+
 func failsACohort(e ending, victims uint32) protocol.Outcomes {
 	if rand.NewPCG(uint64(e.account), uint64(victims)).Uint64()%100 == 0 {
 		return protocol.Outcomes{Calls: 1, Failed: 1}
@@ -84,7 +101,8 @@ func failsRarely(e ending, victims uint32) protocol.Outcomes {
 }
 
 // rollbacks upgrades from old to next after every 5,000 calls, and counts the jumps. The clients have one name, two, or one each, by turns.
-func rollbacks(old, next []ending, d defect, l outcomes.Limits) (jumps, upgrades int) {
+// If the layout is kept, the rules without the defect give the second opinions.
+func rollbacks(old, next []ending, d defect, l outcomes.Limits, keepsLayout bool) (jumps, upgrades int) {
 	const every = 5000
 	window := int(protocol.UsualTerms.Window)
 	for at := every; at+window <= len(next); at += every {
@@ -99,7 +117,8 @@ func rollbacks(old, next []ending, d defect, l outcomes.Limits) (jumps, upgrades
 			trials[kind] = recent[kind].Trial()
 		}
 		for _, e := range next[at : at+window] {
-			if trials[e.kind].Count(outcomes.Caller(1+e.client%names), d(e, uint32(at)), l) != "" {
+			ask := func() outcomes.Opinion { return e.opinion(keepsLayout) }
+			if trials[e.kind].Count(outcomes.Caller(1+e.client%names), d(e, uint32(at)), l, ask) != "" {
 				jumps++
 				break
 			}
@@ -108,22 +127,29 @@ func rollbacks(old, next []ending, d defect, l outcomes.Limits) (jumps, upgrades
 	return jumps, upgrades
 }
 
-// With -probation.calls it runs every workload, and logs what other limits would do: see journal/watching-declines.md.
-func TestTheUsualLimitsOnTheWorkloads(t *testing.T) {
-	pattern, calls, limits := "smoke", 40_000, []outcomes.Limits{outcomes.Usual}
+// probationWorkloads returns those to try, and how many calls of each.
+func probationWorkloads(t *testing.T) (files []*workload.File, calls int) {
+	pattern, calls := "smoke", 40_000
 	if *probationCalls > 0 {
 		pattern, calls = "*", *probationCalls
-		limits = append(limits, []outcomes.Limits{{Declined: 2500, Failed: 50}, {Declined: 5000, Failed: 30}, {Declined: 7500, Failed: 10}}...)
 	}
-	paths, _ := filepath.Glob("../../../workloads/" + pattern + ".json")
-	if len(paths) == 0 {
+	for _, path := range must(filepath.Glob("../../../workloads/" + pattern + ".json"))(t) {
+		files = append(files, must(workload.Read(path))(t))
+	}
+	if len(files) == 0 {
 		t.Fatal("there are no workloads")
 	}
-	for _, path := range paths {
-		f, err := workload.Read(path)
-		if err != nil {
-			t.Fatal(err)
-		}
+	return files, calls
+}
+
+// With -probation.calls it runs every workload, and logs what other limits would do: see journal/watching-declines.md.
+func TestTheUsualLimitsOnTheWorkloads(t *testing.T) {
+	limits := []outcomes.Limits{outcomes.Usual}
+	if *probationCalls > 0 {
+		limits = append(limits, []outcomes.Limits{{Declined: 2500, Failed: 50}, {Declined: 5000, Failed: 30}, {Declined: 7500, Failed: 10}}...)
+	}
+	files, calls := probationWorkloads(t)
+	for _, f := range files {
 		rush := func(share float64) []ending {
 			poor := *f
 			poor.LowBalanceShare = share
@@ -135,18 +161,21 @@ func TestTheUsualLimitsOnTheWorkloads(t *testing.T) {
 			next          []ending
 			defect        defect
 			never, always bool
+			keepsLayout   bool
 		}{
-			{"v2", v2, noDefect, true, false},
-			{"v3", endings(t, *f, "v3", calls), noDefect, true, false},
-			{"half-empty", rush(0.5), noDefect, true, false},
-			{"all-empty", rush(1), noDefect, false, false},
-			{"declines-charges", v2, declinesCharges, false, true},
-			{"fails-cohort", v2, failsACohort, false, true},
-			{"fails-cohort-charges", v2, failsChargesOfACohort, false, false},
-			{"fails-rarely", v2, failsRarely, false, false},
+			{"v2", v2, noDefect, true, false, false},
+			{"v3", endings(t, *f, "v3", calls), noDefect, true, false, false},
+			{"half-empty", rush(0.5), noDefect, true, false, false},
+			{"all-empty", rush(1), noDefect, false, false, false},
+			{"declines-charges", v2, declinesCharges, false, true, false},
+			{"declines-charges-asked", v2, declinesCharges, false, true, true},
+			{"declines-half-asked", v2, declinesHalfTheCharges, false, true, true},
+			{"fails-cohort", v2, failsACohort, false, true, false},
+			{"fails-cohort-charges", v2, failsChargesOfACohort, false, false, false},
+			{"fails-rarely", v2, failsRarely, false, false, false},
 		} {
 			for _, l := range limits {
-				jumps, upgrades := rollbacks(v1, c.next, c.defect, l)
+				jumps, upgrades := rollbacks(v1, c.next, c.defect, l, c.keepsLayout)
 				t.Logf("%s %s %d/%d: %d of %d", f.Name, c.name, l.Declined, l.Failed, jumps, upgrades)
 				if l == outcomes.Usual && (c.never && jumps > 0 || c.always && jumps < upgrades) {
 					t.Errorf("in %s, %s was rolled back after %d of %d upgrades", f.Name, c.name, jumps, upgrades)
