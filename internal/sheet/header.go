@@ -15,6 +15,7 @@ import (
 type grid struct {
 	*csv.Reader
 	number int // of the last row
+	width  int // its cells, empty ones included
 	breaks int // line breaks inside the cells so far
 }
 
@@ -34,7 +35,7 @@ func (g *grid) next() (cells []string, err error) {
 			return nil, err
 		}
 		line, _ := g.FieldPos(0)
-		g.number = line - g.breaks
+		g.number, g.width = line-g.breaks, len(cells)
 		for i, cell := range cells {
 			g.breaks += strings.Count(cell, "\n")
 			cells[i] = unshield(cell)
@@ -50,6 +51,7 @@ func (g *grid) next() (cells []string, err error) {
 type header struct {
 	*grid    // which has read it
 	headings []string
+	width    int
 	key      int   // the first column that has a heading
 	columns  []int // of each field
 }
@@ -68,7 +70,7 @@ func findHeader(file string, row *schema.Type) (*header, error) {
 	for range headerWithin {
 		for _, g := range grids {
 			headings, _ := g.next() // A title may be malformed, and any row may be with the wrong separator.
-			h := &header{grid: g, headings: headings, key: slices.IndexFunc(headings, func(text string) bool { return text != "" })}
+			h := &header{grid: g, headings: headings, width: g.width, key: slices.IndexFunc(headings, func(text string) bool { return text != "" })}
 			named, err := h.match(names)
 			if err == nil {
 				err = h.checkKey(row)

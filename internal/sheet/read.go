@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"example.com/rulebook/internal/schema"
 )
@@ -72,7 +73,7 @@ func (h *header) readLines() (lines []line, err error) {
 	}
 }
 
-var roundedKey = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
+var roundedKey = regexp.MustCompile(`^\d([.,]\d+[eE]\+?|[eE]\+)\d+$`)
 
 func (h *header) checkCells(cells []string) error {
 	for i, cell := range cells {
@@ -81,17 +82,23 @@ func (h *header) checkCells(cells []string) error {
 		}
 	}
 	switch key := cellAt(cells, h.key); {
+	case h.Comma == ',' && h.grid.width > h.width:
+		return errors.New("it has more cells than the header, so a comma may have split a number; put quotes around such a cell, or remove the spare comma")
 	case key == "":
 		return errors.New("its key is empty")
 	case len(key) > MaxKeyBytes:
 		return fmt.Errorf("its key takes %d bytes, and the limit is %d", len(key), MaxKeyBytes)
 	case slices.Equal(cells, h.headings):
 		return errors.New("it repeats the header; remove it")
-	case strings.Contains(key, "+") && roundedKey.MatchString(key):
+	case strings.TrimFunc(key, isInvisible) != key:
+		return fmt.Errorf("its key is %+q, with an invisible character at one end; type it again", key)
+	case strings.ContainsAny(key, "eE") && roundedKey.MatchString(key):
 		return fmt.Errorf("its key is %q, so a spreadsheet has rounded it; format the column as text, and enter it again", key)
 	}
 	return nil
 }
+
+func isInvisible(r rune) bool { return unicode.Is(unicode.Cf, r) }
 
 func cellAt(cells []string, column int) string {
 	if column >= len(cells) {
@@ -131,7 +138,8 @@ func (h *header) packLines(lines []line, row *schema.Type) (err error) {
 	return nil
 }
 
-// decimalMark returns the one that the file's clear fractions have, or else the one that goes with its separator. It is 0 if there is no telling.
+// decimalMark returns the one that the file's clear fractions have, or 0 if there is no telling.
+// The separator says nothing: spreadsheets write either mark with either.
 func (h *header) decimalMark(lines []line, row *schema.Type) (mark rune) {
 	for field, column := range h.columns {
 		if row.Fields[field].Type.Kind != schema.Float64 {
@@ -148,7 +156,7 @@ func (h *header) decimalMark(lines []line, row *schema.Type) (mark rune) {
 			}
 		}
 	}
-	return cmp.Or(mark, map[rune]rune{',': '.', ';': ','}[h.Comma])
+	return mark
 }
 
 func sortLines(lines []line) error {

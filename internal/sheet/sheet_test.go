@@ -47,7 +47,7 @@ const (
 func TestEachFormOfAFileGivesTheSameSheet(t *testing.T) {
 	const plain = rateHeader + "'0044,\"Leeds, city\",1200,1.125,false\n49,'s-Heerenberg,-3,0.5,true\n"
 	want := read(t, plain, rateFields...)
-	if got := string(want.CSV()); got != strings.Replace(plain, "'s", "''s", 1) {
+	if got := string(want.CSV()); got != strings.NewReplacer("'s", "''s", "1.125", "1.1250").Replace(plain) {
 		t.Fatalf("the sheet is\n%s", got)
 	}
 	for name, file := range map[string]string{
@@ -56,7 +56,7 @@ func TestEachFormOfAFileGivesTheSameSheet(t *testing.T) {
 		"a title":                       "sep=,\nRates for 5\" phones,,,,\nPlace\n,,,,\n\n" + plain,
 		"empty rows":                    strings.ReplaceAll(plain, "\n", "\n\n,,,,\n \n"),
 		"carriage returns":              strings.ReplaceAll(plain, "\n", "\r"),
-		"other case, order and space":   "PREFIX, Mobile ,Per Minute,factor, Place,\n49,1,-3.0,5E-01,'s-Heerenberg,\n\"=\"\"0044\"\"\",0,+1200 ,1.125, \"Leeds, city\",\n",
+		"other case, order and space":   "PREFIX, Mobile ,Per Minute,factor, Place,\n49,1,-3.0,5.0E-01,'s-Heerenberg,\n\"=\"\"0044\"\"\",0,+1200 ,1.125, \"Leeds, city\",\n",
 		"a margin and a note":           ",prefix,note,place,per_minute,factor,mobile\n,0044,\"two\nlines\",\"Leeds, city\",1200,1.125,false\n,49,,'s-Heerenberg,-3,0.5,true\n",
 	} {
 		if got := read(t, file, rateFields...); !bytes.Equal(got.content, want.content) {
@@ -113,7 +113,7 @@ func TestNumbersAreReadAsTheyAreMeant(t *testing.T) {
 		{"uint64", "18446744073709551615", "'18446744073709551615"},
 		{"float64", "1,234.567", "1234.567"},
 		{"float64", "1.234,567", "1234.567"},
-		{"float64", "1,234", "1.234"},
+		{"float64", "1,2340", "1.2340"},
 		{"float64", "0.125", "0.125"},
 		{"float64", "1234.567", "1234.567"},
 		{"float64", "1,5E-05", "0.000015"},
@@ -123,6 +123,53 @@ func TestNumbersAreReadAsTheyAreMeant(t *testing.T) {
 			t.Errorf("the %s %s gives %q, want %s", c.kind, c.cell, got, c.want)
 		}
 	}
+}
+
+// Each of these could be read as another price than was meant, or under another key.
+func TestNoPriceIsGuessed(t *testing.T) {
+	row := describe(t, "price float64", "note string").Sheets[0].Row
+	const commas, semicolons = "prefix,price,note\n", "prefix;price;note\n"
+	for file, want := range map[string]string{
+		semicolons + "44;1,000;\n45;250;": "may be in thousands",
+		commas + "44,1.000,\n45,250,":     "may be in thousands",
+		semicolons + "44;1.000;\n45;0,5;": "may be in thousands",
+		commas + "44,0,5,":                "more cells than the header",
+		commas + "44,1,000,":              "more cells than the header",
+		commas + "44,5%,":                 "is not a number",
+		commas + "44,$5,":                 "is not a number",
+		commas + "44,(5),":                "is not a number",
+		commas + "44,5-,":                 "is not a number",
+		semicolons + "44;1,00,000;":       "is not a number",
+		commas + "4.47701E11,5,":          "has rounded it",
+		commas + "\u202a44,5,":            "invisible",
+	} {
+		if _, _, err := Read([]byte(file), row); err == nil || !strings.HasPrefix(err.Error(), "row 2: ") || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q\n got %v\nwant %s", file, err, want)
+		}
+	}
+	readsBack(t, read(t, commas+"44,1.1250,", "price float64", "note string"))
+}
+
+// A module's author chooses both the row type and the section.
+func FuzzNoSectionPanics(f *testing.F) {
+	f.Add(uint8(0), uint8(16), []byte("\x01a\x03\x01x\x02"))
+	f.Add(uint8(0), uint8(8), []byte("\x01a\x03\x01x\x7e"))
+	f.Fuzz(func(t *testing.T, first, second uint8, rows []byte) {
+		text := string(describe(t, "a string", "n int64").Bytes())
+		d, err := schema.Parse([]byte(strings.NewReplacer(`"offset": 16`, fmt.Sprint(`"offset": `, first), `"offset": 0`, fmt.Sprint(`"offset": `, second)).Replace(text)))
+		if err != nil {
+			return
+		}
+		row := d.Sheets[0].Row
+		if s, err := open(append(begin(row, "k"), rows...), row); err == nil {
+			s.CSV()
+			for c := range Changes(nil, s) {
+				if _, found, _ := s.Longest([]byte(c.Key)); !found {
+					t.Errorf("%q is listed, and not found", c.Key)
+				}
+			}
+		}
+	})
 }
 
 func TestTextStaysText(t *testing.T) {

@@ -36,6 +36,8 @@ func (s *Sheet) CSV() []byte {
 		for i, f := range s.Row.Fields {
 			if f.Type.Kind == schema.String || isLongNumber(texts[1+i]) {
 				texts[1+i] = shield(texts[1+i])
+			} else if n, _ := splitNumber(texts[1+i]); n.doubtful {
+				texts[1+i] += "0"
 			}
 		}
 		write()
