@@ -180,7 +180,7 @@ func (u *upgrade) run(ctx context.Context) error {
 // One settles an attempt that a failover cut off: had that run, its receipt would have
 // come instead, and if it is still on its way, it can only be refused too.
 var finalRefusals = []string{
-	protocol.WrongPredecessor, protocol.WrongRules, protocol.WrongLayout,
+	protocol.WrongPredecessor, protocol.WrongRules, protocol.WrongLayout, protocol.SheetMissing,
 	protocol.MissingConversion, protocol.RecordChanged, protocol.ArgumentsChanged, protocol.CannotRollBack, protocol.TimePassed,
 }
 

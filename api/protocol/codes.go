@@ -96,6 +96,7 @@ const (
 	WrongLayout       = "wrong_layout"       // it skips or lowers a layout
 	RecordChanged     = "record_changed"     // the same layout with another record type
 	MissingConversion = "missing_conversion" // none, or from another record type
+	SheetMissing      = "sheet_missing"      // the module lacks the rows of a sheet that has some now
 	ArgumentsChanged  = "arguments_changed"
 	MigrationRunning  = "migration_running" // retryable
 	NothingToRepair   = "nothing_to_repair"

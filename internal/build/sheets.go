@@ -42,7 +42,7 @@ func (s Sheets) Fill(module []byte, d *schema.Description) (_ []byte, warnings [
 			if len(unused) > 0 {
 				warnings = append(warnings, fmt.Sprintf("sheet %s is keyed by %s, and has no field for these columns of %s: %s", name, set[name].KeyColumn, path, strings.Join(unused, ", ")))
 			}
-		case set[name].Len() > 0 || replaced.Len() == 0:
+		case !set[name].Missing || replaced.Len() == 0:
 		case schema.SameRecord(replaced.Row, declared.Row) != nil:
 			return nil, nil, fmt.Errorf("the rows of sheet %s cannot carry over, since they are %v and the rules need %v: pass --sheet %[1]s=FILE. `rulebook sheets %[1]s` gives the present ones",
 				name, replaced.Row, declared.Row)

@@ -48,6 +48,9 @@ func (m *Machine) judge(c *Command) (*schema.Description, error) {
 		return nil, fmt.Errorf("this host cannot run version %d: %w", c.Replaces+1, err)
 	}
 	if d := program.Description(); m.nameFits(d) && (c.Repair || m.hasConversion()) && m.layoutFits(d, c.Repair) && m.partsFit(c, d) && m.argumentsFit(d) {
+		if kept, err := m.keepsSheets(program); !kept {
+			return nil, err
+		}
 		return d, nil
 	}
 	return nil, nil

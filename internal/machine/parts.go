@@ -5,6 +5,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -40,6 +41,25 @@ func (m *Machine) partsFit(c *Command, d *schema.Description) bool {
 		}
 	}
 	return (!c.Repair || m.repairFits(d)) && m.registryHasRoom(c, d)
+}
+
+// keepsSheets refuses a module that would empty a sheet only because it was sent without rows.
+func (m *Machine) keepsSheets(next *sandbox.Program) (bool, error) {
+	for _, s := range next.Description().Sheets {
+		if !next.Sheet(s.Name).Missing {
+			continue
+		}
+		active, err := m.load(m.upgrades, m.upgrades.active().Number)
+		if err != nil {
+			return false, err
+		}
+		if active.Sheet(s.Name).Len() > 0 {
+			m.refuse(protocol.SheetMissing, "the sheet %s has rows, and the module comes without any; upgrade with a command line that knows sheets, "+
+				"which carries them over, or add them with `rulebook build --sheet %[1]s=FILE`", s.Name)
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 func (m *Machine) tableFollows(t, stored *schema.Table) bool {

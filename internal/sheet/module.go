@@ -44,6 +44,7 @@ func In(module []byte, d *schema.Description) (Set, error) {
 	for _, declared := range d.Sheets {
 		if set[declared.Name] == nil {
 			set[declared.Name], _ = open(begin(declared.Row, defaultKeyColumn), declared.Row) // which has no row to be wrong
+			set[declared.Name].Missing = true
 		}
 	}
 	return set, nil
@@ -82,7 +83,7 @@ func (set Set) Into(module []byte, d *schema.Description) ([]byte, error) {
 	}
 	code, plain := len(module), 0
 	for _, declared := range d.Sheets {
-		if s := set[declared.Name]; s.Len() > 0 {
+		if s := set[declared.Name]; !s.Missing {
 			module = meter.Custom{Name: sectionPrefix + declared.Name, Content: s.compressed()}.AppendTo(module)
 			plain += len(s.content)
 		}

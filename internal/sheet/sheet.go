@@ -30,6 +30,7 @@ const (
 type Sheet struct {
 	Row       *schema.Type
 	KeyColumn string
+	Missing   bool // the module only declares it, so it is empty without anyone having chosen that
 
 	content, rows []byte
 	section       []byte // that it came from, if any
