@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/replica"
+)
+
+// A voter that meets a raise and a second upload at once never sees the module unstaged.
+func TestAVoterThatWasAwayForARaiseJudgesAModuleAfresh(t *testing.T) {
+	t.Parallel()
+	own := &Rules{level: int(release.HostLevel2) - 1}
+	own.programs[1], own.programs[2] = rules(t).programs[1], duesRules().programs[cheap]
+	w := newWorld(own, rand.New(rand.NewPCG(1, 1)), 3, tracer())
+	w.weather = fairWeather
+	c, code := club{w, t}, module(2)
+	stage := machine.Command{Kind: machine.Stage, Module: protocol.HashOf(code), Size: uint32(len(code)), Chunk: code}
+	allSay := func(ready bool) func() bool {
+		return func() bool {
+			s := c.leader().boot.replica.Catalog().Find(stage.Module)
+			return s != nil && !slices.ContainsFunc(s.Votes, func(v machine.Vote) bool { return !v.Cast() || v.Ready != ready })
+		}
+	}
+	err := w.play(replica.DefaultSizes(), func() {
+		w.runFor(3 * time.Second)
+		c.do(stage)
+		c.await("all refuse the module", time.Minute, allSay(false))
+		away := w.machines[w.lastLeader%3+1]
+		c.do(machine.Command{Kind: machine.Ping})
+		w.partition(1<<away.voter, false)
+		c.do(machine.Command{Kind: machine.RaiseLevel, Level: uint32(release.HostLevel2)})
+		c.do(stage)
+		w.partition(0, false)
+		c.await("all are ready for it", time.Minute, allSay(true))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
