@@ -25,7 +25,7 @@ var episodes = map[string]func(*audit){
 	"rollback": (*audit).rollback, "oldmajority": (*audit).oldMajority, "relay": (*audit).relay, "ghosts": (*audit).ghosts,
 	"orphans": (*audit).orphans, "stranded": (*audit).stranded, "parents": (*audit).parents, "deluded": (*audit).deluded,
 	"oldobserver": (*audit).oldObserver, "bystanders": (*audit).bystanders, "shed": (*audit).shed, "standby": (*audit).standby,
-	"probation": (*audit).probation, "phantom": (*audit).phantom, "noreturn": (*audit).noReturn, "stepback": (*audit).stepBack,
+	"probation": (*audit).probation, "jump": (*audit).jump, "phantom": (*audit).phantom, "noreturn": (*audit).noReturn, "stepback": (*audit).stepBack,
 	"schedule": (*audit).schedule, "cancel": (*audit).cancel, "lapse": (*audit).lapse, "queue": (*audit).queue,
 	"rehearse": (*audit).rehearse, "crowd": (*audit).crowd, "downgrade": (*audit).downgrade,
 	"flap": (*audit).flap, "limp": (*audit).limp, "handover": (*audit).handover, "feeder": (*audit).feeder,

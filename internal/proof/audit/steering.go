@@ -104,6 +104,26 @@ func (a *audit) probation() {
 	}
 }
 
+// jump activates rules that decline half of the charges, and then rules that fail one method, on the usual terms and unannounced.
+// It strikes while the calls are counted.
+func (a *audit) jump() {
+	for _, flaw := range []string{"stingy", "brittle"} {
+		var earlier []*history.Command
+		for range 200 {
+			earlier = append(earlier, a.command("charge", history.Args{Account: "a1", Amount: 1}), a.command("settle", history.Args{Account: "a1"}))
+		}
+		a.insistAll([]*history.Command{a.command("topup", history.Args{Account: "a1", Amount: 1_000_000})})
+		a.insistAll(earlier)
+		order, before := a.lineup(), a.active()
+		wait := a.submit(a.next(0, flaw), client.UpgradeOptions{}, client.Active)
+		a.linger(300 * time.Millisecond)
+		a.strike(order)
+		a.mustFollow("jump", before.Number+1)
+		_ = wait() // it may or may not have seen the rules return
+		a.mustRecover("a fault before a jump")
+	}
+}
+
 // phantom sends a leader that has just been cut off more failures than probation allows.
 // It may bring back the previous rules on its own, and must then undo that.
 func (a *audit) phantom() {

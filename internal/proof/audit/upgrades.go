@@ -83,10 +83,10 @@ func (a *audit) submit(m *module, options client.UpgradeOptions, phase client.Ph
 	reached, reach := context.WithCancel(ctx)
 	done := make(chan struct{})
 	a.did("upgrade")
-	if options.Probation == nil && m.Flaw != "faulty" {
+	if options.Probation == nil && m.Flaw != "faulty" && !history.Jumps(m.Flaw) {
 		options.Probation = &lenient
 	}
-	if options.Probation != &lenient {
+	if options.Probation != &lenient && !history.Jumps(m.Flaw) {
 		// The episodes raise these methods' failures on purpose, to check the limit on all failures. A jump would end the probation before it.
 		options.ExpectRise = []string{"settle", "trap"}
 	}
@@ -140,6 +140,9 @@ func (a *audit) checkVersions() (versions []history.Version) {
 		}
 		entry := history.Version{Settings: m.Settings, Number: v.Number, First: v.First, Activated: v.ActivatedAt.UnixNano(),
 			Migrated: v.Migrated, Why: v.Why, Verdict: fmt.Sprint(v.Probation.Verdict)}
+		if j := v.Probation.Jump; j.Method != "" {
+			entry.Jump = history.Jump{Method: j.Method, Calls: j.Now.Calls, Bad: j.Now.Declined + j.Now.Failed}
+		}
 		if v.Restores == 0 {
 			seen[m] = true
 			a.checkActivation(v, m)

@@ -119,9 +119,10 @@ type Version struct {
 	Number    uint32
 	First     uint64
 	Activated int64
-	// Migrated, Why and Verdict are the cluster's word. The rest is what the audit asked for.
+	// Migrated, Why, Verdict and Jump are the cluster's word. The rest is what the audit asked for.
 	Migrated        uint64
 	Why, Verdict    string
+	Jump            Jump `json:",omitzero"`
 	Window, Allowed uint32
 	Due             int64
 }

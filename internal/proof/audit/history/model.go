@@ -56,11 +56,14 @@ func (m *model) run(c *Command, v Version, now int64) (string, Reply) {
 	case "topup", "gift":
 		a.balance += amount
 	case "charge":
+		if v.Flaw == "stingy" && amount%2 == 1 {
+			return "declined", Reply{Fee: v.Fee}
+		}
 		a.balance, a.spent = a.balance-amount-v.Fee, a.spent+amount+v.Fee
 	case "reserve":
 		a.balance, a.held = a.balance-amount, a.held+amount
 	case "settle":
-		if v.Flaw == "faulty" {
+		if v.Flaw == "faulty" || v.Flaw == "brittle" {
 			return "failed", Reply{}
 		}
 		a.held, a.spent = 0, a.spent+a.held

@@ -43,7 +43,7 @@ func (c *checker) trials(ran []execution) map[uint32]trial {
 	return trials
 }
 
-// probations checks that rules return at the very call that is one failure too many, at no other,
+// probations checks that rules return at the very call that is one failure too many or makes a jump, at no other,
 // and that every return, by hand too, brings back the right ones.
 func (c *checker) probations(ran []execution) {
 	trials := c.trials(ran)
@@ -58,6 +58,9 @@ func (c *checker) probations(ran []execution) {
 		}
 
 		t, next := trials[v.Number], Version{}
+		if Jumps(v.Flaw) {
+			t.fatal = c.jump(v, ran)
+		}
 		if i+1 < len(c.Versions) {
 			next = c.Versions[i+1]
 		}

@@ -166,13 +166,15 @@ func methods() []sdk.Method[Account] {
 		sdk.Read("read", "", show),
 		sdk.Read("pry", "", pry),
 		write("topup", func(t tx, a Args) bool { return move(t, a.Account, a.Token, a.Amount, 0, 0) }),
-		write("charge", func(t tx, a Args) bool { return move(t, a.Account, a.Token, -a.Amount-fee, 0, a.Amount+fee) }),
+		write("charge", func(t tx, a Args) bool {
+			return move(t, a.Account, a.Token, -a.Amount-fee, 0, a.Amount+fee) || flaw == "stingy" && a.Amount%2 == 1
+		}),
 		write("reserve", func(t tx, a Args) bool { return move(t, a.Account, a.Token, -a.Amount, a.Amount, 0) }),
 		write("settle", func(t tx, a Args) bool {
 			account, _ := t.Get(a.Account)
 			held := account.Held / layout
 			overdrawn := move(t, a.Account, a.Token, 0, -held, held)
-			if flaw == "faulty" {
+			if flaw == "faulty" || flaw == "brittle" {
 				panic("faulty")
 			}
 			return overdrawn
