@@ -183,6 +183,23 @@ func TestAStepRunsAtItsOwnTime(t *testing.T) {
 	}
 }
 
+func TestSharesAddUpOverTables(t *testing.T) {
+	c, sums := newCaller(t, compiledParts), make([]int64, 2)
+	add := func(name, row string) sandbox.Result {
+		i, _ := c.Table(name)
+		return must(c.AddShares(sums, i, c.stored(c.Tables[i].Row, c.wire(c.Tables[i].Row, row))))(t)
+	}
+	add("record", `{"n": 1}`)
+	add("extra", `{"n": 20}`)
+	add("lines", `{"rows": [{"n": 400}, {"n": -100}]}`)
+	if got := fmt.Sprint(c.Totals, sums); got != "[extra all] [20 321]" {
+		t.Errorf("the totals are %s", got)
+	}
+	if result := add("record", `{"n": 9223372036854775807}`); result.Outcome != sandbox.Failed {
+		t.Errorf("an overflow left %v", sums)
+	}
+}
+
 func TestEachTableHasItsConversion(t *testing.T) {
 	c, e := newCaller(t, compiledParts), &oneEntry{}
 	for table, row := range map[int][2]string{

@@ -99,6 +99,8 @@ func blunder(e sdk.Entry, what string) {
 	}
 }
 
+func share(n *Number) int64 { return n.N }
+
 func init() {
 	sdk.Register(sdk.Rules[Number]{
 		Name: "parts", Layout: 2,
@@ -125,6 +127,7 @@ func init() {
 			sdk.Write("repeat", "", repeat),
 		},
 		Parts: []sdk.Part{Lines, Before, Said, Rates, Records,
+			Extras.Total("extra", share), Lines.Total("all", share), Extras.Total("all", share), Records.Total("all", share),
 			Tick.Runs(func(e sdk.Entry) { add(e, 1) }),
 			sdk.Job(Extras, "do", "Does it.", do),
 			sdk.Convert(Lines, func(_ sdk.Entry, old *Text) Number { return Number{int64(len(old.S))} }),
