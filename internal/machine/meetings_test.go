@@ -20,6 +20,9 @@ import (
 //
 // Every command is also rewound and applied again, and after each the script goes on with a machine restored from a snapshot.
 func TestMeetings(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the short tests are for the race detector, and each script has one goroutine")
+	}
 	t.Parallel()
 	paths, _ := filepath.Glob("testdata/meetings/*.txt")
 	for _, path := range paths {
