@@ -41,7 +41,7 @@ type watched struct {
 }
 
 func (w *watched) Put(key, value []byte) error {
-	if w.checkKey(key) == nil && int64(len(value)) <= w.upgrades.limits.RecordBytes {
+	if w.keyFits(key) && int64(len(value)) <= w.upgrades.limits.RecordBytes {
 		w.hear(key, value)
 	}
 	return w.transaction.Put(key, value)

@@ -175,8 +175,8 @@ func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
 func (tx *transaction) Put(key, value []byte) error { return tx.PutRow(key, entry.Records, value) }
 
 func (tx *transaction) PutRow(key []byte, table int, value []byte) error {
-	if err := tx.checkKey(key); err != nil {
-		return err
+	if !tx.keyFits(key) {
+		return tx.badKey(key)
 	}
 	if most := tx.upgrades.limits.RecordBytes; int64(len(value)) > most {
 		return beyond(protocol.RecordTooLarge, "record %q has %d bytes, and the limit is %d", key, len(value), most)
@@ -189,17 +189,18 @@ func (tx *transaction) PutRow(key []byte, table int, value []byte) error {
 }
 
 func (tx *transaction) Emit(key []byte, event int, value []byte) error {
-	if err := tx.checkKey(key); err != nil {
-		return err
+	if !tx.keyFits(key) {
+		return tx.badKey(key)
 	}
 	return tx.host.Emit(key, event, value)
 }
 
-func (tx *transaction) checkKey(key []byte) error {
-	if most := tx.upgrades.limits.KeyBytes; len(key) == 0 || int64(len(key)) > most {
-		return beyond(protocol.BadKey, "a key has %d bytes, and must have 1 to %d", len(key), most)
-	}
-	return nil
+func (tx *transaction) keyFits(key []byte) bool {
+	return len(key) > 0 && int64(len(key)) <= tx.upgrades.limits.KeyBytes
+}
+
+func (tx *transaction) badKey(key []byte) error {
+	return beyond(protocol.BadKey, "a key has %d bytes, and must have 1 to %d", len(key), tx.upgrades.limits.KeyBytes)
 }
 
 // weigh adds up what the call has written. It says why that cannot be stored, or returns nil.

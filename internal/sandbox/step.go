@@ -11,7 +11,7 @@ func (in *Instance) RunTimer(timer int, key []byte, due int64, e Entries) (resul
 	if timer < 0 || timer >= len(in.program.description.Timers) {
 		return Result{}, fmt.Errorf("the module has no timer %d", timer)
 	}
-	err = in.perform(&result, e, scope{step: true, key: key, now: due}, func() {
+	err = in.perform(&result, e, in.stepOn(key, due), func() {
 		in.enterStep(timerStep, timer, 0)
 	})
 	return result, err
@@ -23,7 +23,7 @@ func (in *Instance) RunJob(job int, key, args []byte, started int64, e Entries) 
 	if job < 0 || job >= len(jobs) {
 		return Result{}, fmt.Errorf("the module has no job %d", job)
 	}
-	err = in.perform(&result, e, scope{step: true, key: key, now: started}, func() {
+	err = in.perform(&result, e, in.stepOn(key, started), func() {
 		in.enterStep(jobStep, job, in.decode(jobs[job].Args, args))
 	})
 	return result, err
@@ -42,10 +42,16 @@ func (in *Instance) ConvertRow(table int, key, old []byte, started int64, e Entr
 		return in.Convert(key, old, started)
 	}
 	t := &tables[table]
-	err = in.perform(&result, e, scope{step: true, key: key, now: started}, func() {
+	err = in.perform(&result, e, in.stepOn(key, started), func() {
 		result.Reply = in.pack(t.Row, in.enterStep(conversionStep, table, in.unpack(t.Previous, old)))
 	})
 	return result, err
+}
+
+// stepOn returns the scope of a step on one key.
+func (in *Instance) stepOn(key []byte, now int64) scope {
+	in.stepKey = key
+	return scope{step: true, now: now}
 }
 
 // The kinds of step, as the guest knows them.
@@ -58,7 +64,7 @@ const (
 
 func (in *Instance) enterStep(kind uint64, position int, input uint64) uint64 {
 	from := in.guest.Next
-	keyAt, err := in.codec().Write(in.scope.key)
+	keyAt, err := in.codec().Write(in.stepKey)
 	in.settle(from, err)
-	return in.enter(stepEntry, kind, uint64(position), uint64(keyAt), uint64(len(in.scope.key)), input, uint64(in.scope.now))
+	return in.enter(stepEntry, kind, uint64(position), uint64(keyAt), uint64(len(in.stepKey)), input, uint64(in.scope.now))
 }
