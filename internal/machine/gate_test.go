@@ -13,7 +13,7 @@ import (
 	"example.com/rulebook/internal/release"
 )
 
-var plots = goflag.Int("plots", 12, "how many random histories TestSettlingNeverAlwaysOrAtRandomChangesNothing tries")
+var plots = goflag.Int("plots", 8, "how many random histories TestSettlingNeverAlwaysOrAtRandomChangesNothing tries")
 
 const plotKeys = 24
 

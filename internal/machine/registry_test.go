@@ -2,10 +2,12 @@ package machine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -85,5 +87,22 @@ func TestTheChainCoversTheLog(t *testing.T) {
 	}
 	if len(links) != 3 {
 		t.Errorf("three logs made %d links", len(links))
+	}
+}
+
+// Level 3 stores no registry, and level 4 hashes it. A replica that restarted before the raise must not fork at it.
+func TestARestartBeforeTheRaiseChangesNoRegistry(t *testing.T) {
+	m := start(t, Genesis{Voters: 1, Level: release.Mended, Module: variant(t, "whole")}, Options{})
+	defer m.Close()
+	for _, line := range []string{"add a", "add b", "upgrade tenths", "upgrade tenths repair", "upgrade tenths at=9"} {
+		apply(t, m, commandsFor(t, m, strings.Fields(line))...)
+	}
+	restarted := restore(t, save(t, m.Snapshot()), Options{Loader: new(loader)})
+	defer restarted.Close()
+	for _, c := range []Command{{Kind: RaiseLevel, Level: uint32(release.Entries)}, {Kind: Sweep}} {
+		apply(t, m, c)
+		if apply(t, restarted, c); observe(m) != observe(restarted) {
+			t.Fatalf("after a %v command, the two are\n%+v\n%+v", c.Kind, observe(m), observe(restarted))
+		}
 	}
 }
