@@ -108,10 +108,10 @@ func (m *Machine) acceptCall(o *order, e *execution) error {
 	if e.reports {
 		m.reportFailures(e.failures)
 	}
-	if !e.wake { // or the pace of wakes would decide a probation
-		if err := m.watch(o, e); err != nil {
-			return err
-		}
+	if e.wake { // which is not watched, or the pace of wakes would decide a probation
+		m.yields.wake.add(e.log, 1)
+	} else if err := m.watch(o, e); err != nil {
+		return err
 	}
 	m.table.Accept(e.accesses, &m.undo.records)
 	m.dropStuck(e.accesses)

@@ -18,12 +18,15 @@ type Contents struct {
 	Earliest, Next int64
 	// Oldest is the first version whose timers may still run, or 0 if none may.
 	Oldest uint32
+	// These are the steps that a wake, and the sweep, are likely to publish for each entry.
+	WakeYield, SweepYield float64
 }
 
 // Contents costs nothing while the rules have never had a table or a timer.
 func (m *Machine) Contents() Contents {
 	r := m.upgrades.registry
 	c := Contents{Records: m.table.Len(), Bytes: m.table.Bytes(), Earliest: entry.Never, Next: entry.Never}
+	c.WakeYield, c.SweepYield = max(float64(m.yields.wake), 1), float64(m.sweepYield())
 	if r.plain() {
 		return c
 	}

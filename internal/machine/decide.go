@@ -105,7 +105,7 @@ func (m *Machine) obey(c *Command, d *draft) (err error) {
 	case SetPatience:
 		m.setPatience(c.Patience)
 	case Sweep:
-		d.log, err = m.sweep(c.Records)
+		d.log, err = m.measuredSweep(c.Records)
 		d.logs = len(d.log) > 0
 	case Job:
 		m.startJob(c)

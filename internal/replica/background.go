@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/loop"
 	"example.com/rulebook/internal/replica/upgrade"
 )
@@ -17,9 +16,10 @@ func (r *voting) background(now time.Duration) (wait time.Duration) {
 	if r.mayWake(now) {
 		wakes = upgrade.WakePace{Term: r.raft.Term(), Rate: r.plan.Steps}
 	}
-	if r.sweepRunsSteps() {
-		wakes.Rate /= 2
-		sweep = min(sweep, r.plan.Steps-min(r.waker.Rate(now), wakes.Rate))
+	wanted := r.sweepSteps()
+	wakes.Rate -= min(wanted, wakes.Rate/2)
+	if left := r.plan.Steps - min(r.waker.Rate(now), wakes.Rate); wanted > left {
+		sweep *= left / wanted
 	}
 	if r.sweeping() {
 		wait = r.sweeper.Step(r.intake.Admit, now, sweep, r.plan.Gap)
@@ -36,14 +36,12 @@ func (r *voting) mayWake(now time.Duration) bool {
 	return head.Term == r.raft.Term() && !head.Catalog.TimersPaused && !head.Catalog.Holds(r.clock.AgreedAt(now))
 }
 
-// sweepRunsSteps reports whether it runs a job, or the timers that were overdue when its pass began.
-func (r *voting) sweepRunsSteps() bool {
+// sweepSteps returns the steps a second that the sweep would publish, if only its own pace held it back.
+func (r *voting) sweepSteps() float64 {
 	if !r.sweeping() {
-		return false
+		return 0
 	}
-	head := r.applier.Head()
-	pass := head.Catalog.Migration
-	return pass.Kind == machine.RunningJob || head.Contents.Earliest < pass.StartedAt
+	return r.plan.Sweep * r.applier.Head().Contents.SweepYield
 }
 
 // wake runs the waker, which only scans if the pace is zero.

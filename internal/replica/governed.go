@@ -93,7 +93,7 @@ func (r *voting) govern() {
 	if r.sweeping() {
 		c.Records = uint64(r.applier.Head().Usage.Records)
 	}
-	c.StepsWait = r.waker.Behind() || r.sweepRunsSteps()
+	c.StepsWait = r.waker.Behind() || r.sweepSteps() > r.plan.Steps/2
 	last := r.plan
 	r.plan, r.voters = govern.Decide(last, c), c.Voters
 

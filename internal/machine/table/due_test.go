@@ -76,6 +76,34 @@ func (m *timed) write(u *Undo) {
 	commit(m.table)
 }
 
+// sweep gives every entry new rows and timers, in steps with scans between them. Then it sets the layouts back.
+func (m *timed) sweep(u *Undo) {
+	next := map[string]entry.Entry{}
+	for _, key := range slices.Sorted(maps.Keys(m.entries)) {
+		e := m.randomEntry()
+		e.PutRow(0, nil)
+		next[key] = e
+	}
+	convert := func(old Record) (Conversion, error) {
+		r := recordOf("", next[string(old.Key)])
+		return Conversion{Value: r.Value, Headed: r.Layout&entry.Headed != 0, Note: string(old.Key)}, nil
+	}
+	for from := uint32(1); from <= 2; from++ {
+		s := m.table.BeginSweep(from, 3-from)
+		var cursor []byte
+		for left := 0; left == 0; m.checkHints() {
+			left = 1 + m.rng.IntN(5000)
+			cursor, _ = s.Step(cursor, convert, func(p Passed) bool {
+				m.entries[p.Note.(string)] = next[p.Note.(string)]
+				left--
+				return left > 0
+			}, u)
+			m.scan(m.rng.IntN(100), m.rng.IntN(10_000))
+		}
+		s.End()
+	}
+}
+
 func (m *timed) reload() {
 	var file bytes.Buffer
 	view := m.table.View(nil)
@@ -178,6 +206,13 @@ func TestHintsAndCensusFollowEveryChange(t *testing.T) {
 				m.scan(math.MaxInt, math.MaxInt)
 				m.table.Revert(&u)
 				m.entries = before
+			case 9:
+				before := maps.Clone(m.entries)
+				if m.sweep(&u); m.rng.IntN(2) == 0 {
+					m.table.Revert(&u)
+					m.entries = before
+				}
+				u.Reset()
 			case 5, 6:
 				m.scan(m.rng.IntN(100), m.rng.IntN(1000))
 			case 7, 8:

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -206,11 +207,11 @@ func TestWakesAndAJobShareOneCap(t *testing.T) {
 		for c.status().Job.State != status.JobDone {
 			c.runFor(500 * time.Millisecond)
 			s := c.status()
-			steps := s.Job.Done
+			steps := 2 * s.Job.Done // a bill and a gift
 			before, fastest = steps, max(fastest, 2*(steps-before))
 		}
 		if wakes := len(c.wakes()); fastest < 45_000 || fastest > 52_000 || wakes < members/4 || wakes > members*3/4 {
-			t.Errorf("it settled up to %d entries a second, with %d wakes", fastest, wakes)
+			t.Errorf("it ran up to %d steps a second, with %d wakes", fastest, wakes)
 		}
 	})
 }
@@ -274,6 +275,60 @@ func TestWakesThatAFullQuotaRefusesBackOff(t *testing.T) {
 		c.expect(25*time.Second, 40, status.Timer{Set: 10}, true) // after 1, 3, 7 and 15 seconds
 		c.do(machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1 << 20}})
 		c.expect(time.Second, 50, status.Timer{}, false)
+	})
+}
+
+// The refused timers have many due times, and are too many to try between two rests.
+func TestTimersThatTheQuotaRefusesDoNotHoldUpLaterOnes(t *testing.T) {
+	inClub(t, func(c club) {
+		const refused = 5000
+		c.do(machine.Command{Kind: machine.PauseTimers})
+		c.join(joining{First: 1, Last: refused, Grow: 20})
+		c.join(joining{First: 0, Last: 0, In: 1000, Grow: -1})
+		c.do(machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1024}})
+		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.expect(2*time.Second, refused+1, status.Timer{Set: refused}, true)
+		c.expect(8*time.Second, refused+1, status.Timer{Set: refused}, true)
+		c.expect(4*time.Second, 2*refused+1, status.Timer{Set: refused}, true)
+	})
+}
+
+func TestAConversionThatEmitsEventsKeepsToThePaceOfSteps(t *testing.T) {
+	for every, wantDone := range []bool{true, false} {
+		t.Run(fmt.Sprint("events=", every), func(t *testing.T) {
+			inClub(t, func(c club) {
+				c.join(joining{First: 1, Last: 8000, In: 1e9, Every: int64(every)})
+				c.activate(rewritten, machine.Command{})
+				if c.runFor(500 * time.Millisecond); (c.status().Migration == nil) != wantDone {
+					t.Errorf("the migration is at %+v", c.status().Migration)
+				}
+				c.await("it ends", 2*time.Second, func() bool { return c.status().Migration == nil })
+			})
+		})
+	}
+}
+
+// Each wake runs twenty timers, so at first the pace allows only 250 a second.
+func TestThePaceCountsEveryStepOfAWake(t *testing.T) {
+	inClub(t, func(c club) {
+		c.do(machine.Command{Kind: machine.PauseTimers})
+		c.join(joining{First: 1, Last: 600, Every: 1000})
+		c.runFor(20 * time.Second)
+		c.do(machine.Command{Kind: machine.ResumeTimers})
+		if c.runFor(200 * time.Millisecond); len(c.wakes()) > 300 {
+			t.Errorf("there have been %d wakes", len(c.wakes()))
+		}
+		c.await("it catches up", 3*time.Second, func() bool { return c.status().Timers.LagSeconds < 1 })
+	})
+}
+
+func TestWakesWaitWhileMemoryIsFull(t *testing.T) {
+	inClub(t, func(c club) {
+		c.join(joining{First: 1, Last: 10, In: 1000})
+		c.leader().boot.replica.Memory = 1
+		c.expect(5*time.Second, 0, status.Timer{Set: 10}, true)
+		c.leader().boot.replica.Memory = 0
+		c.expect(time.Second, 10, status.Timer{}, false)
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// MostSteps is the most timers and steps of a job that the background runs in a second. Each is a line of the feed, whose readers must keep up.
+	// MostSteps is the most steps that the background publishes in a second. Each goes to the feed, whose readers must keep up.
 	MostSteps = 50_000
 	// These are steps for each gap between batches: those that run before any report shows what one costs, and those that run even in an overload.
 	firstSteps, fewestSteps = 10, 1

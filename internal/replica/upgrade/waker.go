@@ -3,6 +3,7 @@ package upgrade
 import (
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/loop"
@@ -17,10 +18,10 @@ const (
 	// The wakes that are unanswered at once are at most this much of the pace.
 	mostAhead = 250 * time.Millisecond
 	lately    = 50 * time.Millisecond
-	// A wake that is refused puts off the next, since it found the state full or used much fuel.
-	refusalPause, longestPause = 2 * time.Millisecond, time.Second
 	// An entry that is still due after its wake gets another after a rest, which doubles each time.
 	firstRest, longestRest = 2 * time.Second, time.Minute
+	// Each wake that finds the state full puts that off further. It does not slow the others, which may need no room, or even make some.
+	refusalPause, longestPause = 2 * time.Millisecond, 10 * time.Minute
 )
 
 // Entries are where a Waker looks. An *apply.Applier is such.
@@ -48,36 +49,37 @@ type Waker struct {
 	nextOrder  time.Duration
 	unanswered int
 	orderedAt  time.Duration
-	rate       float64 // as it was then
+	rate       float64 // of steps, as it was then
 
-	again       bool  // what is still due must be offered again
+	again       bool  // what is still due must be offered again, once all the rest has been
 	oldest      int64 // the earliest time at which an entry is due,
 	oldestSince time.Duration
 	rest        time.Duration
+	pausedUntil time.Duration // for want of room
 }
 
 // WakePace says how fast a replica may wake entries. It is zero at one that must wake none.
 type WakePace struct {
 	Term uint64
-	Rate float64 // a second
+	Rate float64 // steps a second
 }
 
 // setting is what may give a wake another result than the last.
 type setting struct {
-	term            uint64
-	versions, level int
-	quota, ceiling  int64
-	passPaused      bool
+	term                uint64
+	versions, level     int
+	quota, ceiling      int64
+	passing, passPaused bool
 }
 
 func settingOf(term uint64, c *machine.Catalog) setting {
-	return setting{term, len(c.Versions), c.Level, c.Limits.StateBytes, c.Ceiling.Records, c.Migration != nil && c.Migration.Paused}
+	return setting{term, len(c.Versions), c.Level, c.Limits.StateBytes, c.Ceiling.Records, c.Migration != nil, c.Migration != nil && c.Migration.Paused}
 }
 
 // Behind reports whether it would wake more at a faster pace.
 func (w *Waker) Behind() bool { return w.behind && w.setting.term != 0 }
 
-// Rate returns the wakes that it has lately ordered in a second.
+// Rate returns the steps that it has lately ordered in a second.
 func (w *Waker) Rate(now time.Duration) float64 {
 	return w.rate * max(1-float64(now-w.orderedAt)/float64(lately), 0)
 }
@@ -92,18 +94,22 @@ func (w *Waker) Step(now time.Duration, logged int64, pace WakePace, batchGap ti
 	w.now = now
 	w.follow(settingOf(pace.Term, head.Catalog))
 	w.watchOldest(&head.Contents)
-	wait = w.order(pace.Rate, batchGap)
+	rate := pace.Rate / head.Contents.WakeYield
+	wait = w.order(rate, head.Contents.WakeYield, batchGap)
 	if head.Contents.Next <= logged || w.again {
-		wait = loop.Sooner(wait, w.scan(logged, pace.Rate, batchGap))
+		wait = loop.Sooner(wait, w.scan(logged, rate, batchGap))
 	}
 	return wait
 }
 
 // follow begins afresh in a new setting.
 func (w *Waker) follow(s setting) {
+	if s.term != w.setting.term {
+		w.keys, w.nextOrder, w.behind = nil, 0, false
+	}
 	if s != w.setting {
 		w.setting, w.again = s, s.term != 0
-		w.keys, w.nextOrder, w.oldest = nil, 0, 0
+		w.oldest, w.pausedUntil = 0, 0
 	}
 }
 
@@ -114,38 +120,38 @@ func (w *Waker) watchOldest(c *machine.Contents) {
 		w.oldest, w.oldestSince, w.rest = c.Earliest, w.now, firstRest
 	case c.Earliest == c.Next || w.again || w.setting.term == 0:
 		w.oldestSince = w.now
-	case w.now >= w.oldestSince+w.rest:
+	case w.now >= max(w.oldestSince+w.rest, w.pausedUntil):
 		w.again, w.oldestSince, w.rest = true, w.now, min(2*w.rest, longestRest)
 	}
 }
 
 func (w *Waker) scan(logged int64, rate float64, batchGap time.Duration) (wait time.Duration) {
-	s := machine.Scan{Now: logged, Most: passedOver, Again: w.again}
+	s := machine.Scan{Now: logged, Most: passedOver, Again: w.again && !w.behind}
 	if rate > 0 {
 		s.Most, s.Keys = int(2*rate*scanEvery.Seconds())+1-len(w.keys), true
 	}
-	if w.scanning || s.Most <= 0 || w.again && w.unanswered+len(w.keys) > 0 {
+	if w.scanning || s.Most <= 0 || s.Again && w.unanswered+len(w.keys) > 0 {
 		return 0
 	}
 	if w.now < w.nextScan {
 		return w.nextScan - w.now
 	}
-	began, setting := w.now, w.setting
-	w.scanning, w.again, w.nextScan = true, false, began+scanEvery
+	began, term := w.now, w.setting.term
+	w.scanning, w.again, w.nextScan = true, w.again && !s.Again, began+scanEvery
 	w.Entries.Scan(s, func(found machine.Found) {
-		w.scanning, w.behind = false, found.More
+		w.scanning = false
 		if found.More && !found.Enough { // they are scattered, so it takes more slices to find as many
 			w.nextScan = began + batchGap
 		}
-		if setting == w.setting {
-			w.keys = append(w.keys, found.Keys...)
+		if term == w.setting.term {
+			w.keys, w.behind = append(w.keys, found.Keys...), found.More
 		}
 	})
 	return 0
 }
 
 // order orders one batch's share of the wakes, if that is due.
-func (w *Waker) order(rate float64, batchGap time.Duration) (wait time.Duration) {
+func (w *Waker) order(rate, yield float64, batchGap time.Duration) (wait time.Duration) {
 	if len(w.keys) == 0 || float64(w.unanswered) >= rate*mostAhead.Seconds() {
 		return 0
 	}
@@ -160,7 +166,7 @@ func (w *Waker) order(rate float64, batchGap time.Duration) (wait time.Duration)
 		commands = wire.AppendSized(commands, encoded)
 	}
 	w.keys, w.unanswered = w.keys[n:], w.unanswered+n
-	w.rate, w.orderedAt = w.Rate(w.now)+float64(n)/lately.Seconds(), w.now
+	w.rate, w.orderedAt = w.Rate(w.now)+yield*float64(n)/lately.Seconds(), w.now
 	w.nextOrder = max(w.nextOrder, w.now-batchGap/2) + time.Duration(float64(n)/rate*float64(time.Second))
 	w.Admit(order.Bundle{Commands: commands, Count: n, Done: func(receipts []machine.Receipt, _ error) {
 		w.unanswered -= n
@@ -171,8 +177,8 @@ func (w *Waker) order(rate float64, batchGap time.Duration) (wait time.Duration)
 
 func (w *Waker) heed(receipts []machine.Receipt) {
 	for i := range receipts {
-		if receipts[i].Outcome == machine.Refused {
-			w.nextOrder = min(max(w.nextOrder, w.now)+refusalPause, w.now+longestPause)
+		if receipts[i].Reason == protocol.StateFull {
+			w.pausedUntil = min(max(w.pausedUntil, w.now)+refusalPause, w.now+longestPause)
 		}
 	}
 }

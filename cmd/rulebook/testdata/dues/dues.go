@@ -11,7 +11,7 @@ import (
 const millisecond = 1_000_000
 
 type (
-	// Member is the record. Each bill lengthens its Notes by Grow.
+	// Member is the record. Each bill lengthens its Notes by Grow, or deletes it if that is negative.
 	Member struct {
 		Paid, Gifts, Every int64
 		Grow               int
@@ -72,6 +72,10 @@ func Bill(fee int64, failOn string) sdk.Part {
 			panic("cannot bill")
 		}
 		m, _ := members.Get(e)
+		if m.Grow < 0 {
+			members.Delete(e)
+			return
+		}
 		m.Paid += fee
 		m.Notes += strings.Repeat("x", m.Grow)
 		members.Put(e, m)
@@ -83,11 +87,14 @@ func Bill(fee int64, failOn string) sdk.Part {
 	})
 }
 
-// Conversion changes nothing. It fails for the member named by failOn.
+// Conversion changes nothing. It fails for the member named by failOn, and emits an event for each that is billed regularly.
 func Conversion(failOn string) sdk.Part {
 	return sdk.Convert(members, func(e sdk.Entry, old *Member) Member {
 		if e.Key() == failOn {
 			panic("cannot convert")
+		}
+		if old.Every > 0 {
+			billed.Emit(e, &Amount{})
 		}
 		return *old
 	})

@@ -1,0 +1,39 @@
+package machine
+
+import "example.com/rulebook/internal/machine/entry"
+
+// A yield is how many steps the background has lately published for each entry that it settled. The leader divides its pace
+// by that. It is 30 if daily timers are a month overdue, and 0 for a conversion that emits nothing. It is not replicated state.
+type yield float64
+
+type yields struct {
+	wake, sweep yield
+	stamp       uint32 // of the pass that was last swept
+}
+
+// add takes the log of a command that has settled so many entries.
+func (y *yield) add(log entry.Log, entries uint64) {
+	const memory = 32 // entries
+	steps := *y * memory
+	for range log.Steps() {
+		steps++
+	}
+	*y = steps / yield(entries+memory)
+}
+
+// sweepYield guesses until the running pass has had its first step.
+func (m *Machine) sweepYield() yield {
+	u := m.upgrades
+	if m.yields.stamp == u.registry.Stamp {
+		return m.yields.sweep
+	}
+	return yield(flag(!u.registry.plain() || u.active().Description.HasParts()))
+}
+
+func (m *Machine) measuredSweep(records uint32) (entry.Log, error) {
+	m.yields.sweep, m.yields.stamp = m.sweepYield(), m.upgrades.registry.Stamp
+	left := m.unconverted()
+	log, err := m.sweep(records)
+	m.yields.sweep.add(log, left-m.unconverted())
+	return log, err
+}
