@@ -29,6 +29,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Rehearsing an upgrade](rehearsal.md): real commands on the state that they met, and what blocks.
 - [What a rehearsal compares](what-a-rehearsal-compares.md): writes, outcomes and totals, and when it blocks.
 - [Probation, rollback and schedules](probation.md): the state machine itself takes back rules that fail.
+- [Watching declines after an upgrade](watching-declines.md): what counts as a jump, and why one caller cannot force it.
+- [Sheets](sheets.md): prices in a section of the module, and reading what spreadsheets write.
 - [Keeping every module](retained-modules.md): packed once, off the heap.
 
 **Agreement**
@@ -55,6 +57,13 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A thinner step of the sweep](a-thinner-step.md): what moved to the workers, and why a step's limits stay.
 - [Quotas that fit the machine](quotas-that-fit.md): the defaults, and the guard on memory for large machines.
 
+**Tables, timers, events and jobs**
+
+- [Settling an entry](settling.md): conversions, timers and jobs as one mechanism, their order, and what a failed timer does.
+- [Finding the timers that are due](finding-due-timers.md): hints by ranges of hashes, waking each key once, and the pace.
+- [Host level 2](host-level-2.md): how a module comes to state its level, and what a row costs.
+- [Events, steps and tables, seen from outside](steps-from-outside.md): the feed at midnight, a topic of events, settled exports, and rehearsing timers.
+
 **Rules**
 
 - [The sandbox](sandbox.md): limits that are in the bytecode, and a reset after every command.
@@ -77,6 +86,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Snapshots on disk and in transit](snapshot-files.md): chained checksums, out of the log's way.
 - [Large snapshots](large-snapshots.md): many cores, a sweep that overtakes, derived paces, and the tools at 100 million accounts.
 - [Connections between replicas](peer-connections.md): frames on TCP, and partitions that heal at once.
+- [Disks and memory that run short](full-disks.md): a ceiling beside the quotas, a reserve, and a restart in place of a repeated write.
+- [A leader on a narrow link](narrow-links.md): why early detection was not enough.
 - [Observers, and machines of one core](observers.md): a tree of final batches, and slow work that yields.
 
 **Clients and operators**
@@ -102,6 +113,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The feed](feed.md): a window outside the heap that readers poll, and a cursor that lives in Kafka.
 - [When Kafka loses writes](kafka-losses.md): noticing it, and sending them again.
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
+- [Commands beside silent replicas](silent-replicas.md): one roll call for each command.
 - [Reading people's files](reading-files.md): one place that turns bytes into text.
 - [A first start on empty volumes](first-start.md): telling it from the loss of them all.
 - [Building a release](releases.md): the same bytes from any folder, with no registry.
