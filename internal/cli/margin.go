@@ -78,6 +78,24 @@ func (r roster) checkRestart(name string) error {
 		return fmt.Errorf("do not restart %s now: the cluster would stop until the missing voters return", name)
 	case slices.Contains(effects, status.Pauses):
 		return fmt.Errorf("restarting %s now would pause the cluster until it is back. Bring back the missing voters first, if you can", name)
+	case slices.ContainsFunc(r, func(m member) bool { return r.overcounts(m, name) }):
+		return fmt.Errorf("do not restart %s now: the others count on a voter that did not just answer as serving. See `rulebook status`", name)
 	}
 	return nil
+}
+
+// overcounts reports whether a voter can spare the named one only by counting on others that were asked, and do not serve.
+// It takes up to a second or so to notice a machine that has died in silence.
+func (r roster) overcounts(judge member, name string) bool {
+	if judge.Status == nil || judge.Status.Margin == nil || judge.learner {
+		return false
+	}
+	down := r.where(func(m member) bool { return !m.is(status.Serving) }).names()
+	unnoticed := 0
+	for _, p := range judge.Status.Peers {
+		if p.State == status.Serving && slices.Contains(down, p.Name) {
+			unnoticed++
+		}
+	}
+	return unnoticed > 0 && unnoticed >= judge.Status.Margin.Spare && !slices.Contains(down, name)
 }

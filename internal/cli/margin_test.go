@@ -23,3 +23,22 @@ func TestALearnerHasNoSayInARestart(t *testing.T) {
 		t.Error("it was allowed on a learner's word alone")
 	}
 }
+
+func TestNoRestartIsAllowedOnTheWordOfVotersThatMissedADeath(t *testing.T) {
+	view := func(spare int) *status.Status {
+		return &status.Status{
+			State: status.Serving, Peers: []status.Peer{{Name: "c1", State: status.Serving}},
+			Margin: &status.Margin{Spare: spare, Restart: map[string]status.Effect{"b1": status.Serves, "c1": status.Serves}},
+		}
+	}
+	for _, c := range []struct {
+		spare   int
+		name    string
+		allowed bool
+	}{{1, "b1", false}, {2, "b1", true}, {1, "c1", true}} {
+		members := roster{{Name: "a1", Status: view(c.spare)}, {Name: "b1", Status: view(c.spare)}, {Name: "c1"}}
+		if err := members.checkRestart(c.name); (err == nil) != c.allowed {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}

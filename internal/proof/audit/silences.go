@@ -66,7 +66,11 @@ func (a *audit) spare() {
 	heal()
 	a.mustAnswer("it was cut off", leader)
 	for _, i := range a.shuffled(others(dead))[:3] {
-		a.kill(i)
+		next := roster[without(others(dead), i)[0]]
+		a.killInSilence(i)
+		if a.cli(nil, "status", "--may-restart", next) == nil {
+			a.fail("margin", "%s may restart, just after the last spare voter has died", next)
+		}
 		a.mustServe("a site has died, and another machine reboots")
 		a.start(i)
 		a.mustAnswer("a reboot", i)

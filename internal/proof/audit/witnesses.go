@@ -138,6 +138,7 @@ func (a *audit) margin() {
 	}
 }
 
+// tryMargin lets the others see each voter go, since a margin that is read at once cannot know of a silent death. spare tries those.
 func (a *audit) tryMargin(m *status.Margin, up []int, deed int) {
 	i := up[0]
 	restart, reboot := m.Restart[roster[i]], m.Reboot[roster[i]]
@@ -150,11 +151,11 @@ func (a *audit) tryMargin(m *status.Margin, up []int, deed int) {
 			a.mustServe("a voter restarts that may")
 		}
 	case deed == 1 && reboot != status.Stops:
-		if a.kill(i); reboot == status.Serves {
+		if a.killAloud(i); reboot == status.Serves {
 			a.mustServe("a machine reboots that may")
 		}
 	case deed == 2 && m.Spare > 0:
-		a.kill(up[:m.Spare]...)
+		a.killAloud(up[:m.Spare]...)
 		a.mustServe("the spare voters are lost")
 	case deed == 3 && m.PowerCut:
 		a.kill(up...)
