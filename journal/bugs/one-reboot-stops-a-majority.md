@@ -18,6 +18,6 @@ We added no setting that trusts a disk, since it would trade a stop for a silent
 
 **Test.** This is a limit, since a true disk and an old copy look alike. `reboot-among-four-waits.txt` shows that the four wait, say for whom, and serve after a `vouch`. `four-connected-after-a-relaunch.txt`, in which only the process restarts, passes. The planted bug `bare-majority` is the rule that would serve, and `forgotten-vote.txt` catches it.
 
-**Cost.** The cluster waits until the missing voters return, or an operator vouches. `status` says beforehand which machines must not be rebooted.
+**Cost.** The cluster waits until the missing voters return, or an operator vouches. `status` says beforehand which machines must not be rebooted. From format level 4 this holds only [until the site is excused](../healing-after-a-lost-site.md), and nine voters have one to spare meanwhile.
 
 **Attack.** An independent reviewer checked the argument, by reading alone, and found it sound. The two runs differ only in what the lost site and the voter's former memory held. A lease would tell them apart only if the other three were party to every answer, which is again more than four disks.

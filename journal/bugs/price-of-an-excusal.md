@@ -19,7 +19,7 @@ The model shows it too (`NO_12_ACKS`, `NO_12_VOTES`, and events 2 and 9). Excusi
 `evidence-against-an-earlier-boot.txt`, `next-leader-excuses.txt`, `machine-dies-in-silence.txt` and the tests in `ending_test.go` cover the evidence. The planted bugs are `excused-for-silence` and `old-evidence`.
 Older stories that needed a silent voter to be excused now stop it, or forge the evidence with the verb `reject`. What remains is a limit. `excused-voter-as-the-fourth-waits.txt` shows that the four wait, run nothing, and serve once the others return.
 
-**Cost.** Availability. A machine that dies in silence, by its power, kernel or cable, is no longer excused. Until it returns or is removed, a power cut waits for it, and `status` says so.
+**Cost.** Availability. A machine that dies in silence, by its power, kernel or cable, is no longer excused. Until it returns, is removed, or has [outlasted the patience](../healing-after-a-lost-site.md), a power cut waits for it, and `status` says so.
 Below format level 3, the same holds if [the leader did not see the process end](evidence-lost-in-a-restart.md). Tests that stand in for a power cut by killing a process leave evidence, which a real one does not: the stories' verb for that is `vanish`.
 No format changes: the handshake has one more reason for a refusal.
 
