@@ -34,7 +34,17 @@ In mid-rewrite at 60,000 commands a second, the leader's site is frozen for the 
 So nine already met the second, and nothing here shortened these gaps. The floor of the second is about 330 ms: a lease and its margin of 210, two round trips between B and C for the votes, and about two more to reach the new leader and be attested.
 Only a shorter lease would lower that, and it would depose leaders that merely stall.
 
-COST
+With no fault, nine cost this against seven. Each is three runs of `rewrite-5m.json`, cut to 25 s and 3 million accounts with only the upgrade to v3, at 3 s, in turn on that machine.
+
+| | Seven | Nine |
+|---|--:|--:|
+| p50, ms | 18.9, 17.1, 17.1 | 21.1, 21.1, 22.6 |
+| The worst window's p99, ms | 49.4, 34.0, 33.9 | 46.0, 43.8, 57.7 |
+| The rewrite, s | 12.7, 11.2, 11.3 | 12.9, 12.9, 13.1 |
+| The busiest replica's cores | 2.57, 2.41, 2.40 | 2.27, 2.30, 2.28 |
+| The whole run's processor time, s | 1,352, 1,012, 1,029 | 1,232, 1,206, 1,175 |
+
+By the medians that is 4 ms more at p50, and 12 in the worst window. Nine share the same 32 cores, and we did not separate that from their larger quorum.
 
 **A paused heir.** An heir at another site is told early to campaign. If it stood still, it obeyed on waking, and deposed a leader that had gone on. It now ignores an order that it reads just after a stall of 200 ms.
 In `paused-heir-at-another-site`, a call waited over 300 ms without that. A stall of the link, and not of the process, still costs the election.
@@ -85,9 +95,9 @@ These are the minutes a year for which a majority was up and connected, and did 
 
 The second table only caps each spell's stops at 30 minutes: no override was run.
 
-**Excusal is the default, because its stops are short.** They end when a link returns, and those that it prevents last until a dead site is rebuilt. It does not always win: with bad links it stops more often, and nine voters are then better off without it.
+**Excusal is the default, because its stops are short.** They end when a link returns, and those that it prevents last until a dead machine or site is replaced. It does not always win: with bad links it stops more often, and nine voters are then better off without it.
 The large figures rest on a few long stops, so they are good only to an order of magnitude. Thirty minutes is better with bad links, and about the same otherwise.
-We chose five, since these outages are independent, and real ones cluster in the minutes after a failure. The runs do not show that.
+We chose five, since these outages are independent, and we expect real ones to cluster in the minutes after a failure. The runs do not show that.
 
 ## Silent deaths in the audit
 
