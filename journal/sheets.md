@@ -5,7 +5,7 @@ We wanted 50,000 prefixes active within 2 s of the operator's yes, a look-up und
 
 ## The design
 
-The rows lie in a custom section of the module, and the host looks them up. So staging, votes, schedules, rollback, snapshots and replay did not change, and the state machine does not know of sheets.
+The rows lie in a custom section of the module, and the host looks them up. So staging, votes, schedules, rollback, snapshots and replay did not change, and the state machine only refuses a module that would empty a sheet unasked.
 
 | Question | Choice | Otherwise |
 |---|---|---|

@@ -24,7 +24,7 @@ A rush switches, at the very call of the upgrade, to a population in which half 
 | Every charge is declined | 1,808 | 1,808 | 1,808 | 1,808 |
 
 Those 20 are all in `national`. Our first choice was 75%, with 20 calls for chance. At 90% with 8, rules that decline everything get the same 81 calls.
-The price is that rules which decline 85% of the charges stay. That is left to the rehearsal, which blocks at half, and to an alert.
+The price is that rules which decline 85% of the charges stay. So this limit now serves only after a change of layout.
 
 | Rollbacks, if this share of a method's calls may fail | 0.1% | **0.2%** | 0.3% | 0.5% |
 |---|--:|--:|--:|--:|
@@ -33,6 +33,22 @@ The price is that rules which decline 85% of the charges stay. That is left to t
 | One call in 997 does, as in the drill's `bad`, which should stay | 2 | 0 | 0 | 0 |
 
 The cohort's charges are about 19 of a probation's 10,000 calls, which is too few to be sure. We kept that length, since scripts and operators rely on it.
+
+## A second opinion
+
+No limit on the share separates rules that decline half the charges from a rush: the first go 47% of the way, and at 50% a rush already rolls back 7 to 1,721 upgrades.
+
+| Way to tell them apart | Trouble |
+|---|---|
+| Count only reasons that the version before never gave | A wrong price gives the usual reason, and a first rush gives a new one. Not built |
+| Have the workers run every declined call under both versions | A draft would depend on whether the probation still runs, and on more keys. Not built |
+| **Once the share has gone a quarter of the way, run 64 declined calls under the previous rules, in their turn** | It needs the same layouts, and misses rules that spoil records |
+
+Rules that decline half of the charges now go back in 1,906 of 1,906 modelled upgrades; a workload had been added meanwhile. With Lanterna's real v1 and v2, a rush of half the accounts rolled back 0 of 642, and one of all of them 0 of 642.
+The 13 calls for chance and the 64 opinions keep the 81 calls that rules which decline everything got before.
+
+Nothing runs twice until declines rise. Then each block with an opinion starts an instance, which took 0.8 ms at the median and 1.6 at worst, on a busy core. It is closed with the block, so no program has a new lifetime.
+After an acquittal the method's calls must double, so a rush that lasts a whole probation gets 448 opinions. We did not measure the tail of waits during one.
 
 ## One caller
 
@@ -63,4 +79,4 @@ A sample is 7 ns a call. We did not measure it on many cores.
 
 The audit promised that rules return at the failure that is one too many, and at no other call. Its faulty rules now went back after 14 failures and not 101,
 which it reported as a violation. Its strict upgrades now announce the two methods that they break on purpose, and its checker is unchanged.
-It has no episode for a jump.
+The episode `jump` covers upgrades that announce nothing.

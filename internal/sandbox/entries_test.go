@@ -79,8 +79,8 @@ func (c *caller) orderOf(what string, n int64) []byte {
 
 func TestPartsAreDescribed(t *testing.T) {
 	p := must(interpretedParts())(t)
-	const want = "[{record 2 {n int64} {n int64} } {lines 2 {rows []{n int64}} {rows []{s string}} record} " +
-		"{extra 2 {n int64} {key string, what string, n int64} }] [record@1] [{tick record}] " +
+	const want = "[{record 2 {n int64} {n int64}  true} {lines 2 {rows []{n int64}} {rows []{s string}} record true} " +
+		"{extra 2 {n int64} {key string, what string, n int64}  true}] [record@1] [{tick record}] " +
 		"[{do Does it. extra {key string, what string, n int64}}] [{said {s string}}] [{rates {n int64}}]"
 	d := p.Description()
 	if got := fmt.Sprint(d.Tables, d.Formers, d.Timers, d.Jobs, d.Events, d.Sheets); got != want {
