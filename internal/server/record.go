@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
@@ -26,6 +27,8 @@ type lookUp struct {
 	Timers json.RawMessage `json:"timers,omitempty"`
 	// AwaitsSweep says that the running migration, job or drop has yet to reach it.
 	AwaitsSweep bool `json:"awaits_sweep,omitempty"`
+	// Overdue says that one of its timers is due, and has yet to run.
+	Overdue bool `json:"overdue,omitempty"`
 	// Writes are all that touched the key between WritesAfter and Index.
 	Writes      []json.RawMessage `json:"writes"`
 	WritesAfter uint64            `json:"writes_after"`
@@ -74,5 +77,6 @@ func (l *lookUp) read(stored apply.Stored) error {
 		return err
 	}
 	l.AwaitsSweep = c.AwaitsPass(stored.Layout)
+	l.Overdue = slices.ContainsFunc(e.Timers, func(t entry.Timer) bool { return t.After == 0 && t.Due <= stored.Time })
 	return json.Unmarshal(append(object, '}'), l)
 }

@@ -18,6 +18,7 @@ type Peek struct {
 // Stored is a record as it was after the command at Index.
 type Stored struct {
 	Index  uint64
+	Time   int64 // at which that was logged
 	Found  bool
 	Layout uint32
 	Value  []byte
@@ -42,7 +43,7 @@ func (a *Applier) Forget(p *Peek) {
 func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
 	for _, p := range peeks {
 		value, layout, found, err := m.PeekChecked(p.Key)
-		all = append(all, peeked{p, Stored{m.Index(), found, layout, bytes.Clone(value), err != nil, m.Catalog()}})
+		all = append(all, peeked{p, Stored{m.Index(), m.Time(), found, layout, bytes.Clone(value), err != nil, m.Catalog()}})
 	}
 	return all
 }

@@ -79,16 +79,17 @@ const outcome = (o) => pill(outcomeTones[o.outcome], o.reason || o.outcome);
 // rowsOf gives a line of the feed one row for each step, and then one for its call, if it has one.
 const rowsOf = (w) => [
   ...(w.steps ?? []).map((s) => [count(w.index), date(s.time), "", h("code", s.step), "", outcome(s), s.events?.length > 0 && compact(s.events)]),
-  ...(w.method ? [[count(w.index), date(w.time), w.caller, h("code", w.method), compact(w.args), outcome(w), compact(w.reply)]] : []),
+  ...(w.method ? [[count(w.index), date(w.time), w.caller, h("code", w.method), compact(w.args), outcome(w), [compact(w.reply), w.events && h("div", compact(w.events))]]] : []),
 ];
 
-function found({ key, index, layout, record, tables, timers, awaits_sweep: awaitsSweep, writes, writes_after: after }) {
+function found({ key, index, layout, record, tables, timers, awaits_sweep: awaitsSweep, overdue, writes, writes_after: after }) {
   return [
     h("p.remark", h("b", key), faint(record ? ` in layout ${layout}, as of index ${count(index)}` : ` has no record, as of index ${count(index)}`)),
     record && h("dl.fields", Object.entries(record).map(([name, value]) => field(name, value))),
     tables && h("dl.fields", Object.entries(tables).map(([name, value]) => field(`table ${name}`, value))),
     timers && h("dl.fields", Object.entries(timers).map(([name, value]) => timer(name, value))),
     awaitsSweep && h("p.faint.remark", "The running migration or job has yet to reach this key. A call would run that first."),
+    overdue && h("p.remark.toned.warn", "A timer is overdue. A call would run it first, so it may not see these values."),
     writes.length > 0 && h("div.writes", table(["Index", "Time, UTC", "Caller", "Method", "Arguments", "Outcome", "Reply"], writes.flatMap(rowsOf).toReversed())),
     h("p.faint.remark", `${some(writes.length, "write")} touched it${after ? ` after index ${count(after)}` : ""}.`),
   ];
