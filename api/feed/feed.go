@@ -76,7 +76,7 @@ func (v Value) AppendJSON(dst []byte, quoted bool) ([]byte, error) {
 // AppendLine appends the write as one line of JSON. quoted is as in Value.AppendJSON.
 func (w *Write) AppendLine(dst []byte, quoted bool) (_ []byte, err error) {
 	dst = strconv.AppendUint(append(dst, `{"index":`...), w.Index, 10)
-	if w.Method == "" {
+	if w.Method == "" && len(w.Steps) > 0 {
 		dst = appendTime(dst, w.Time)
 	} else if dst, err = w.appendCall(dst, quoted); err != nil {
 		return nil, fmt.Errorf("the reply to command %d cannot be decoded: %w", w.Index, err)

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAWriteWithMalformedArgumentsHasALine(t *testing.T) {
-	w := feed.Write{Index: 7, Method: "pay", Outcome: feed.Failed, Args: feed.Value{Type: &schema.Type{Kind: schema.Struct}, Wire: []byte{0xff}}}
+	w := feed.Write{Index: 7, Outcome: feed.Failed, Args: feed.Value{Type: &schema.Type{Kind: schema.Struct}, Wire: []byte{0xff}}}
 	line, err := w.AppendLine(nil, false)
 	var shown struct {
 		Args  json.RawMessage
