@@ -23,7 +23,8 @@ type Rules struct {
 	programs [lastVersion + 1]*sandbox.Program
 	level    int // the format level at which a run begins
 
-	stored []machine.Command // that the first state has executed
+	anyOrder bool              // of modules; otherwise each version has the module of its own number
+	stored   []machine.Command // that the first state has executed
 }
 
 // BuildRules compiles the versions in the folder testdata.

@@ -52,6 +52,7 @@ type world struct {
 	serial uint64
 	trace  io.Writer
 	stats  Stats
+	watch  func(*boot) // if it is not nil, it sees a replica after each event on its loop
 
 	rules    *Rules
 	file     cluster.File

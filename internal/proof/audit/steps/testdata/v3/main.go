@@ -1,0 +1,7 @@
+package main
+
+import "example.com/rulebook/internal/proof/audit/steps/testdata/prepaid"
+
+func init() { prepaid.Register(3) }
+
+func main() {}

@@ -1,0 +1,97 @@
+package steps
+
+import (
+	"cmp"
+	"slices"
+)
+
+// This file says which step an account takes next, under which version, and at what time.
+
+// A pass is a conversion or a job.
+type pass struct {
+	first   uint64 // the first index at which it may run
+	version uint32
+	time    int64
+	job     *Job
+}
+
+// passesOf returns them in order.
+func passesOf(r *Record) (passes []pass) {
+	for i, v := range r.Versions {
+		if i > 0 && v.layout() != r.Versions[i-1].layout() {
+			passes = append(passes, pass{first: v.First, version: uint32(i + 1), time: v.ActivatedAt})
+		}
+	}
+	for i, j := range r.Jobs {
+		passes = append(passes, pass{j.Index + 1, r.versionAt(j.Index), j.Time, &r.Jobs[i]})
+	}
+	slices.SortFunc(passes, func(a, b pass) int { return cmp.Compare(a.first, b.first) })
+	return passes
+}
+
+func (m *model) passesBegun() (n int) {
+	for n < len(m.passes) && m.passes[n].first <= m.index {
+		n++
+	}
+	return n
+}
+
+// owner returns the version of a time. A scheduled one has its set time, and any other comes after the timers due as it is activated.
+// Versions that are yet to come count too, so none can claim a timer that has already run.
+func (r *Record) owner(due int64) uint32 {
+	for i, v := range slices.Backward(r.Versions) {
+		if due >= cmp.Or(v.ScheduledAt, v.ActivatedAt+1) {
+			return uint32(i + 1)
+		}
+	}
+	return 1
+}
+
+// lastRepair returns the version that has taken over all earlier steps, or 0.
+func (m *model) lastRepair() uint32 {
+	n := m.versionAt(m.index)
+	for n > 0 && !m.Versions[n-1].Repair {
+		n--
+	}
+	return n
+}
+
+// A turn is a step that an account has yet to take.
+type turn struct {
+	name    string
+	version uint32
+	time    int64
+	timer   int
+	pass    *pass // nil for a timer
+}
+
+// next returns an account's first step under the versions and jobs so far, whether or not its time has come.
+func (m *model) next(a account) (first turn, found bool) {
+	active, repair := m.versionAt(m.index), m.lastRepair()
+	consider := func(t turn) {
+		if !found || cmp.Or(cmp.Compare(t.version, first.version), cmp.Compare(t.time, first.time)) < 0 {
+			first, found = t, true
+		}
+	}
+	for id, t := range a.timers {
+		version := max(m.owner(t.due), t.setIn, t.failedIn+1, repair)
+		for version <= active && !m.Versions[version-1].has(id) {
+			version++
+		}
+		if t.due != 0 && version <= active {
+			consider(turn{name: "timer:" + timerNames[id], version: version, time: t.due, timer: id})
+		}
+	}
+	if !a.open || a.passes == m.passesBegun() {
+		return first, found
+	}
+	p := &m.passes[a.passes]
+	t := turn{name: "job:gift", version: max(p.version, repair), time: p.time, pass: p}
+	if p.job != nil {
+		consider(t)
+	} else if !found || first.version >= p.version { // a version's timers need its layout
+		t.name = "conversion:record"
+		return t, true
+	}
+	return first, found
+}

@@ -1,0 +1,34 @@
+package sim
+
+const (
+	anySteps = "TestSteps" // in place of a story: random search with timers and jobs must catch it
+
+	settleFile      = "machine/settle.go"
+	registryFile    = "machine/registry.go"
+	transactionFile = "machine/transaction.go"
+)
+
+// stepMutants are planted in timers, jobs, conversions and events. Each check of package steps catches some.
+var stepMutants = []mutant{
+	{"timer-runs-early", anySteps, []edit{{settleFile, "instant{uint32(len(u.versions)), time}", "instant{uint32(len(u.versions)), time + 1e7}"}}},
+	{"timer-under-the-active-version", anySteps, []edit{{registryFile, "if r.starts[n-1] > due {", "if false {"}}},
+	{"schedule-owns-from-its-activation", anySteps, []edit{{"machine/activate.go", "u.enroll(s.At)", "u.enroll(m.time + 1)"}}},
+	{"retry-sets-a-timer-for-an-old-version", anySteps, []edit{{"machine/host.go", "t.After = h.version - 1", ""}}},
+	{"failed-timer-is-dropped", anySteps, []edit{{settleFile, "entry.Timer{ID: t.ID, Due: t.Due, After: version, Failed: true}", "entry.Timer{ID: t.ID}"}}},
+	{"failed-step-keeps-its-writes", anySteps, []edit{{settleFile, "ran.Reason = []byte(result.Reason)", "ran.Reason = []byte(result.Reason)\ne.Set(&s.step.copy.Entry)"}}},
+	{"tied-timers-in-reverse", anySteps, []edit{{settleFile, "at.before(first)", "!first.before(at)"}}},
+	{"job-before-earlier-timers", anySteps, []edit{{settleFile, "u.registry.repair), g.StartedAt}", "u.registry.repair), 0}"}}},
+	{"repair-leaves-old-timers", anySteps, []edit{{registryFile, "t.After+1, r.repair)", "t.After+1)"}}},
+	{"old-row-is-not-kept", anySteps, []edit{{"machine/pass.go", "e.PutRow(kept, old)", "_, _ = kept, old"}}},
+	{"calls-leave-timers-to-wakes", anySteps, []edit{{transactionFile, "tx.upgrades.now(tx.time)", "tx.upgrades.now(tx.time * int64(flag(len(tx.method) == 0)))"}}},
+	{"decline-publishes-its-events", anySteps, []edit{{transactionFile, "if tx.outcome == OK {\n\t\ttx.stored.AddEvents", "if tx.outcome != Refused {\n\t\ttx.stored.AddEvents"}}},
+	{"decline-forgets-its-steps", anySteps, []edit{{transactionFile, "case r.changed:", "case r.changed && tx.outcome != Declined:"}}},
+	{"calls-count-no-failed-jobs", anySteps, []edit{{transactionFile, "tx.jobFailures += int32(flag(r.jobFailed))", ""}}},
+	{"feed-omits-wakes", anySteps, []edit{{"replica/recent/run.go", "w.add(stepsOnly(run.Receipt(i)), &ran, log)", ""}}},
+	{"feed-keeps-undone-steps", "TestALeaderIsCutOffAtMidnight", []edit{{"replica/apply/executor.go", "e.recent.Rewind(j.rewind, j.shown)", ""}}},
+	{"loading-forgets-the-hints", anySteps, []edit{{"machine/table/due.go", "t.hints.move(i, entry.Never, s.timing)", ""}}},
+	{"new-version-wakes-no-retries", anySteps, []edit{{"machine/table/due.go", "t.hints.reopen(soonest)", ""}}},
+	{"failed-timer-is-woken-for-ever", anySteps, []edit{{"machine/table/due.go", "t.retries[id].Version <= after", "t.retries[id].Version < after"}}},
+	{"idle-leader-keeps-waking", anySteps, []edit{{"replica/upgrade/waker.go", "w.keys, w.behind = nil, false", "w.now, w.keys = now, [][]byte{{'0'}}\nw.order(min(pace.Rate, .2), batchGap)"}}},
+	{"job-starts-again", anySteps, []edit{{"machine/jobs.go", "j.ID == c.JobID", "false"}}},
+}
