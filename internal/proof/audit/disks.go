@@ -32,8 +32,15 @@ func (a *audit) forget(replicas ...int) {
 	for _, i := range replicas {
 		if a.random.IntN(3) == 0 {
 			a.wipe(i)
-			continue
+		} else {
+			a.putBack(i)
 		}
+	}
+}
+
+// putBack gives stopped replicas the disks that copyDisks kept.
+func (a *audit) putBack(replicas ...int) {
+	for _, i := range replicas {
 		a.did("old disk", i)
 		check(a.replicas[i].ReplaceDisk(a.replicas[i].Dir + ".old"))
 	}

@@ -51,6 +51,7 @@ var episodes = map[string]func(*audit){
 	"skew": (*audit).skew, "gamble": (*audit).gamble, "quarrel": (*audit).quarrel, "squall": (*audit).squall, "fright": (*audit).fright,
 	"silence": (*audit).silence, "impatience": (*audit).impatience,
 	"sidedoor": (*audit).sideDoor, "canopy": (*audit).canopy, "mildew": (*audit).mildew, "taint": (*audit).taint,
+	"midnight": (*audit).midnight,
 }
 
 // open episodes show known issues, and fail. They run only when they are named.

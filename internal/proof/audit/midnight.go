@@ -1,0 +1,212 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/audit/steps"
+)
+
+// midnight runs a prepaid business on a cluster of its own. All subscribers renew as a scheduled version begins, which fails for a fifth of them.
+// Then come a job, a rollback, a new sheet, a rewrite that does damage, and its mend. A fault falls on each.
+func (a *audit) midnight() {
+	a.stopLoad()
+	defer func() { a.stopLoad = a.startLoad() }()
+	first := steps.Version{Edition: 1, Surcharge: 10}
+	b, end := a.annex("init", "--rules", a.edition(first))
+	defer end()
+	p := &prepaid{audit: b, judge: a, asked: []steps.Version{first}}
+	stopListening := inBackground(p.listen)
+
+	midnight := p.scheduleTariff(steps.Version{Edition: 2, Surcharge: 20})
+	p.callAll("open", steps.Args{Amount: 100_000, At: midnight.UnixNano(), Every: int64(3 * time.Second), Renewals: 25})
+	stopTrading := inBackground(p.trade)
+	p.copyDisks(voters...)
+	p.mustAllServe()
+	const jobs = 2
+	p.endure(
+		awaitTime(midnight.Add(time.Duration(a.random.IntN(400)-50)*time.Millisecond)), // so most often amid the renewals
+		p.gift(1),
+		func(func()) error { return errorOf(p.operator.Rollback(context.Background(), p.expect(first))) },
+		p.surcharge(steps.Version{Edition: 1, Surcharge: 30}),
+		p.change(steps.Version{Edition: 4, Surcharge: 40, KeepOld: true}),
+		p.gift(jobs),
+		p.change(steps.Version{Edition: 5, Surcharge: 50}),
+		func(func()) error { return p.operator.DropTable(context.Background(), "record@1") },
+	)
+	stopTrading()
+
+	p.mustRest()
+	p.callAll("look", steps.Args{})
+	p.readEachVoter()
+	stopListening()
+	if p.listDecisions(jobs) {
+		p.checkRecord()
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for fault, n := range b.faults {
+		a.faults[fault] += n
+	}
+}
+
+func inBackground(work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { work(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// sheetOf writes a version's rates, and returns the value of --sheet.
+func sheetOf(v steps.Version) string {
+	file := filepath.Join(*dir, fmt.Sprint("rates-", v.Surcharge, ".csv"))
+	check(os.WriteFile(file, fmt.Appendf(nil, "name,amount\nsurcharge,%d\n", v.Surcharge), 0o644))
+	return "rates=" + file
+}
+
+// edition builds a version's module, and returns its path.
+func (a *audit) edition(v steps.Version) string {
+	file := filepath.Join(*dir, fmt.Sprint("prepaid-", v.Edition, ".wasm"))
+	run(".", a.Binary, "build", fmt.Sprint("./internal/proof/audit/steps/testdata/v", v.Edition), "--sheet", sheetOf(v), "-o", file)
+	return file
+}
+
+// A deed is something that the operator does. It calls began once its steps can run, unless that is when it returns.
+type deed func(began func()) error
+
+func awaitTime(t time.Time) deed {
+	return func(func()) error {
+		time.Sleep(time.Until(t))
+		return nil
+	}
+}
+
+// expect notes the next version, and returns the number of the one that it replaces.
+func (p *prepaid) expect(v steps.Version) uint32 {
+	p.asked = append(p.asked, v)
+	return uint32(len(p.asked) - 1)
+}
+
+// scheduleTariff chooses a later time if the first has passed before the module is compiled.
+func (p *prepaid) scheduleTariff(v steps.Version) time.Time {
+	code := must(os.ReadFile(p.edition(v)))
+	for delay := 15 * time.Second; ; delay *= 2 {
+		at := time.Now().Add(delay).Truncate(time.Second)
+		_, err := p.operator.Upgrade(context.Background(), code, client.UpgradeOptions{At: at, Probation: client.NoProbation}, nil)
+		if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != protocol.TimePassed {
+			check(err)
+			v.ScheduledAt = at.UnixNano()
+			p.expect(v)
+			return at
+		}
+	}
+}
+
+func (p *prepaid) gift(number int) deed {
+	return func(began func()) error {
+		start := func() error {
+			return p.operator.StartJob(context.Background(), "gift", fmt.Sprint("gift-", number), fmt.Appendf(nil, `{"amount": %d}`, 1000*number))
+		}
+		err := start()
+		began()
+		return errors.Join(err, start()) // which must start no other
+	}
+}
+
+func (p *prepaid) surcharge(v steps.Version) deed {
+	return func(began func()) error {
+		began()
+		return p.cli(nil, "upgrade", "--sheet", sheetOf(v), "--replaces", fmt.Sprint(p.expect(v)), "--skip-rehearsal", "--no-probation", "--yes")
+	}
+}
+
+func (p *prepaid) change(v steps.Version) deed {
+	return func(began func()) error {
+		options := client.UpgradeOptions{Replaces: p.expect(v), KeepOld: v.KeepOld, Probation: client.NoProbation}
+		return errorOf(p.operator.Upgrade(context.Background(), must(os.ReadFile(p.edition(v))), options, func(now client.Progress) {
+			if now.Phase == client.Active {
+				began()
+			}
+		}))
+	}
+}
+
+// endure has a fault fall on each deed as it begins. It deals every kind in turn, to the leader and two others.
+func (p *prepaid) endure(deeds ...deed) {
+	faults := p.hardships()
+	p.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+	for i, do := range deeds {
+		order, done := p.lineup(), make(chan error)
+		begun, began := context.WithCancel(context.Background())
+		go func() {
+			err := do(began)
+			began()
+			done <- err
+		}()
+		<-begun.Done()
+		faults[i%len(faults)](order[:3])
+		if err := <-done; err != nil {
+			p.judge.fail("steps", "deed %d of the operator: %v", i+1, err)
+		}
+		p.mustAllServe()
+	}
+}
+
+func (p *prepaid) hardships() []func(three []int) {
+	restart := func(meanwhile func(three ...int)) func([]int) {
+		return func(three []int) {
+			p.kill(three...)
+			meanwhile(three...)
+			p.startSnapshots(others(three)[:2]...)()
+			p.start(three...)
+		}
+	}
+	return []func([]int){
+		restart(func(...int) { p.linger(2 * time.Second) }),
+		restart(p.wipe),
+		restart(p.putBack),
+		func(three []int) {
+			p.freeze(three...)
+			time.Sleep(2 * time.Second)
+			p.linger(2 * time.Second)
+			p.signal("resume", syscall.SIGCONT, three...)
+		},
+		func(three []int) {
+			defer p.isolate("both", three...)()
+			time.Sleep(2 * time.Second)
+			p.linger(2 * time.Second)
+		},
+		func([]int) {
+			p.kill(voters...)
+			p.linger(2 * time.Second)
+			p.start(voters...)
+		},
+	}
+}
+
+// mustAllServe waits until every voter serves, and has finished any job or migration.
+func (p *prepaid) mustAllServe() {
+	waiting := slices.Clone(voters)
+	if !eventually(patience, func() bool {
+		waiting = slices.DeleteFunc(waiting, func(i int) bool {
+			s := p.account(i)
+			return s.State == status.Serving && s.Migration == nil
+		})
+		return len(waiting) == 0
+	}) {
+		p.judge.fail("recovery", "with steps to run, %v do not recover: %+v", names(waiting), p.status(waiting[0]))
+	}
+}
