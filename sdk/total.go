@@ -46,13 +46,3 @@ func (t rowTotal) declare(m *module) {
 	}
 	totals[i] = t.total
 }
-
-// sharesOf returns the address of a row's shares, given its table's totals. They are all zero as a call begins.
-func (m *module) sharesOf(totals []total, row unsafe.Pointer) unsafe.Pointer {
-	for i := range totals {
-		if share := totals[i].share; share != nil {
-			m.shares[i] = share(row)
-		}
-	}
-	return unsafe.Pointer(unsafe.SliceData(m.shares))
-}
