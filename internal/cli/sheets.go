@@ -88,6 +88,9 @@ func (c *upgradeCommand) nextModule(ctx context.Context, cluster *client.Client)
 	} else if d, err = describeModule(module); err != nil {
 		return nil, nil, err
 	}
+	if d.MentionsParts() && !active.description.MentionsParts() {
+		warnings = append(warnings, "these are the first rules with parts, which a Go client of release 1.2.0 or earlier cannot call. Rebuild every program that uses one first")
+	}
 	if len(d.Sheets) > 0 && c.Replaces > active.number {
 		return nil, nil, fmt.Errorf("version %d is still to come, so its sheets cannot carry over: run this again once it is active", c.Replaces)
 	}
