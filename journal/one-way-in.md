@@ -52,4 +52,4 @@ HTTP/2 callers who never slow down fare as before: at worst 14,600 answers a sec
 ## A floor in an overload
 
 This work dropped the floor of 4,000 unanswered commands during an overload, and left none. On starved cores a test's fifty calls then counted as an overload, and five were refused.
-We first blamed the test, and a review found the cause. The floor is now 256. That number is a judgement, and its effect on very slow rules was not measured.
+We first blamed the test, and a review found the cause. The floor is now 256. [Later runs](surges-and-shares.md#the-floor-of-256-unanswered-commands) with very slow rules found no harm in it.

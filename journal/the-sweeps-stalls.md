@@ -1,0 +1,50 @@
+# The stalls in a sweep
+
+**The problem.** In `rewrite-5m.json` the worst window was [the sweep's last](the-gains-together.md). We suspected something at a sweep's end: a snapshot that had waited, closing instances, or compiling the whole module.
+
+A trial build logged each process's waits, longest jobs, collections and page faults for every 100 ms. **Nothing happened at the end.** In the least disturbed run, the 45 worst slices mostly had one of these:
+
+| Cause | Batches waited | In a control too? |
+|---|--:|---|
+| A voter began a snapshot during the sweep | 15 to 32 ms, at that voter | No |
+| A voter collected its garbage, in 45 to 125 ms of processor time | 6 to 16 ms | Yes, but compiling brings several on at once |
+| The disk, which all voters share, took 15 to 33 ms to sync | | Yes |
+
+The sweep's five cores also raise every slice by about 4 ms. We did not find why the last window had been the worst three times.
+
+## Backing pages locked the memory map
+
+A snapshot holds old pages, so the sweep and the calls then need fresh ones. The pool has those backed ahead of need, which in a virtual machine takes 5 to 10 ms for each huge page.
+**We guessed that the backers were outrun.** A count showed that they never were.
+
+They used `MADV_POPULATE_WRITE`, which holds the process's memory map for reading. Go's heap grows by `mmap`, which needs it for writing. So whoever allocated stood still.
+A backer now adds zero to one word of each page. Since Linux 6.4 such a fault locks only its own mapping.
+
+| A bare program allocates 128 KB each millisecond, while 600 MB are backed; two runs | Allocations over 1 ms | The longest, ms |
+|---|--:|--:|
+| `MADV_POPULATE_WRITE` | 30, 24 | 49, 46 |
+| **Touching** | 0, 0 | 0.8, 0.1 |
+
+A third pair met memory that the host had backed already, and had 6 ms against 0.06.
+
+| This change alone: one voter on four cores of a busy machine rewrites 2 million records at 40,000 commands a second | p99, ms | Slowest, ms |
+|---|--:|--:|
+| Before | 15.0, 15.1, 16.1 | 43, 46, 121 |
+| After | 14.3, 11.6, 12.8 | 32, 22, 36 |
+
+**The cost.** A goroutine in a page fault keeps its Go processor, and a collection must wait for it. So there is now one backer for every four cores. We did not measure one core, or the loading of a large snapshot.
+
+## Undo logs were the largest part of the garbage
+
+Each batch's undo log is kept a while for rehearsals, and then reused from one pool. Batches differ in size, so a log kept growing by a quarter at a time, or was copied to shrink it. That was 36% of all that a voter allocated in a run with 100,000 to 150,000 commands a second, loading included.
+It took 2.7% of the processor time, all on the one goroutine that accepts calls. There is now a pool for each power of two.
+
+| `BenchmarkSharedLogs`, for a log of 200 records on average | µs | Bytes allocated |
+|---|--:|--:|
+| Before | 22.0 | 134,000 |
+| After | 6.6 | 300 |
+
+## Not built
+
+- **Putting off snapshots until the sweep ends** would hide the first cause, and lengthen a restart.
+- **Dropping the interpreter's code,** 57 MB for each module. Collections took 45 ms with one module and 60 with three, so most of their time is elsewhere.
