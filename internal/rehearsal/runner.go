@@ -20,6 +20,7 @@ const (
 
 	fuelBetweenRests = 1_000_000 // about a millisecond
 	longestRest      = 10 * time.Millisecond
+	oversleep        = time.Millisecond // by which a short rest may overrun on an idle machine. Only that much is made up for
 	printedBytes     = 200
 )
 
@@ -34,6 +35,7 @@ type runner struct {
 	rest   float64 // for each unit of time that it works
 	restAt int64   // fuel
 	wokeAt time.Time
+	owed   time.Duration // of rest; negative if it has overslept
 }
 
 func (j *job) newRunner() *runner {
@@ -67,7 +69,12 @@ func (p *runner) pace() error {
 	if p.restAt -= leastFuel; p.fuel < p.restAt {
 		return nil
 	}
-	time.Sleep(min(time.Duration(p.rest*float64(time.Since(p.wokeAt))), longestRest))
+	stopped := time.Now()
+	p.owed += time.Duration(p.rest * float64(stopped.Sub(p.wokeAt)))
+	if p.owed > 0 {
+		time.Sleep(min(p.owed, longestRest))
+		p.owed = max(min(p.owed, longestRest)-time.Since(stopped), -oversleep)
+	}
 	p.restAt, p.wokeAt = p.fuel+fuelBetweenRests, time.Now()
 	return context.Cause(p.ctx)
 }
