@@ -54,7 +54,7 @@ func Write(ctx context.Context, w io.Writer, state io.Reader, instant int64, com
 		return nil, err
 	}
 	defer listing.Close()
-	loader := &programs{byHash: map[protocol.Hash]*sandbox.Program{}}
+	loader := &programs{level: listing.Catalog.Level, byHash: map[protocol.Hash]*sandbox.Program{}}
 	defer loader.close()
 	if s := listing.Catalog.Schedule; s.Pending() && s.Replaces == listing.Catalog.Active().Number {
 		instant = min(instant, s.At-1) // Later timers belong to a version that this state does not have.

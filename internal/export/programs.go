@@ -10,6 +10,7 @@ import (
 
 // programs compiles each module once, when some writer first needs it.
 type programs struct {
+	level  int
 	mu     sync.Mutex
 	byHash map[protocol.Hash]*sandbox.Program
 }
@@ -21,7 +22,7 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 	if program := ps.byHash[h]; program != nil {
 		return program, nil
 	}
-	program, err := sandbox.Load(wasm, sandbox.Options{Screened: true, Workers: size.Cores()})
+	program, err := sandbox.Load(wasm, sandbox.Options{Screened: true, Workers: size.Cores(), Level: ps.level})
 	if err == nil {
 		ps.byHash[h] = program
 	}
