@@ -28,16 +28,17 @@ type ledger struct {
 	t *testing.T
 }
 
-func plans(t *testing.T, version string) []byte {
-	return must(build.Module(t.Context(), "../../cmd/rulebook/testdata/plans/"+version))
+func rules(t *testing.T, version string) []byte {
+	return must(build.Module(t.Context(), "../../cmd/rulebook/testdata/"+version))
 }
 
-func newLedger(t *testing.T, openings ...string) ledger {
+// newLedger calls the first method of some rules with each of the openings.
+func newLedger(t *testing.T, version string, openings ...string) ledger {
 	loader := &programs{byHash: map[protocol.Hash]*sandbox.Program{}}
 	t.Cleanup(loader.close)
-	l := ledger{must(machine.New(machine.Genesis{Voters: 1, Level: int(release.Entries), Time: began, Module: plans(t, "v1")}, machine.Options{Loader: loader})), t}
+	l := ledger{must(machine.New(machine.Genesis{Voters: 1, Level: int(release.Entries), Time: began, Module: rules(t, version)}, machine.Options{Loader: loader})), t}
 	t.Cleanup(l.Close)
-	open := l.Catalog().Active().Description.Find("open")
+	open := l.Catalog().Active().Description.Methods[0]
 	for _, args := range openings {
 		l.apply(machine.Command{Kind: machine.Call, Method: open.Name, Args: must(open.Args.FromJSON(nil, []byte(args)))})
 	}
@@ -52,6 +53,15 @@ func (l ledger) apply(c machine.Command) {
 	}))
 }
 
+func (l ledger) activate(module []byte, when int64) {
+	hash := protocol.HashOf(module)
+	for at := 0; at < len(module); at += protocol.ChunkSize {
+		l.apply(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+protocol.ChunkSize, len(module))]})
+	}
+	l.apply(machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
+	l.apply(machine.Command{Kind: machine.Activate, Module: hash, Replaces: 1, At: when})
+}
+
 func (l ledger) export(instant int64) (*Summary, string) {
 	var state, text bytes.Buffer
 	snapshot := l.Snapshot()
@@ -63,13 +73,8 @@ func (l ledger) export(instant int64) (*Summary, string) {
 
 // The second renewal belongs to the scheduled version, and must not be shown at the old price.
 func TestAnExportStopsShortOfAScheduleThatHasNotBeenLogged(t *testing.T) {
-	l, module := newLedger(t, `{"account": "ann", "in": 999}`, `{"account": "bo", "in": 1000}`), plans(t, "dearer")
-	hash := protocol.HashOf(module)
-	for at := 0; at < len(module); at += protocol.ChunkSize {
-		l.apply(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+protocol.ChunkSize, len(module))]})
-	}
-	l.apply(machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
-	l.apply(machine.Command{Kind: machine.Activate, Module: hash, Replaces: 1, At: began + 1e9})
+	l := newLedger(t, "plans/v1", `{"account": "ann", "in": 999}`, `{"account": "bo", "in": 1000}`)
+	l.activate(rules(t, "plans/dearer"), began+1e9)
 	if s, text := l.export(began + 1e9); s.Steps != 1 || !strings.Contains(text, `{"key":"bo","record":{"balance":100,`) {
 		t.Errorf("after %d steps, it has\n%s", s.Steps, text)
 	}
@@ -78,7 +83,7 @@ func TestAnExportStopsShortOfAScheduleThatHasNotBeenLogged(t *testing.T) {
 // The first account pays 10 every second. The second awaits the job, and then one renewal.
 func TestAnExportRunsMoreStepsThanOneCommandMay(t *testing.T) {
 	const seconds = 10_000
-	l := newLedger(t, `{"account": "hermes", "region": "mercury"}`, `{"account": "ann", "region": "north"}`)
+	l := newLedger(t, "plans/v1", `{"account": "hermes", "region": "mercury"}`, `{"account": "ann", "region": "north"}`)
 	job := l.Catalog().Active().Description.Jobs[0]
 	l.apply(machine.Command{Kind: machine.Job, Name: job.Name, JobID: "1", Args: must(job.Args.FromJSON(nil, []byte(`{"amount": 5}`)))})
 
@@ -89,5 +94,18 @@ func TestAnExportRunsMoreStepsThanOneCommandMay(t *testing.T) {
 	const want = `{"key":"hermes","record":{"balance":-99900,"bonus":7,"region":"mercury"},"timers":{"renew":{"due":"2027-01-15T10:46:40.000000001Z"}}}`
 	if !strings.Contains(text, want) {
 		t.Errorf("got\n%s", text)
+	}
+}
+
+// The conversion fails for member 7. Its timer waits for the repair, while the other's runs.
+func TestAStuckEntryIsExportedWholeAndApart(t *testing.T) {
+	l := newLedger(t, "dues/cheap", `{"first": 6, "last": 7, "every": 1000}`)
+	must(0, l.Apply(began+1, [][]byte{(&machine.Command{Kind: machine.Ping}).Append(nil)}, func(int, *machine.Receipt) {}))
+	l.activate(rules(t, "dues/jammed"), 0)
+	s, text := l.export(began + 2e9)
+	const want = `{"key":"7","record":null,"stuck":{"reason":"trap","layout":1,"record":{"paid":1,"gifts":0,"every":1000,"grow":0,"notes":""},` +
+		`"tables":{"bills":[{"amount":1}]},"timers":{"bill":{"due":"2027-01-15T08:00:01.000000001Z"}}}}`
+	if !strings.Contains(text, want) || fmt.Sprint(s.Records, s.Converted, s.Steps, s.UncountedKeys, s.Rows) != "2 1 3 [7] map[bills:2 record:2]" {
+		t.Errorf("got %+v, and\n%s", s, text)
 	}
 }

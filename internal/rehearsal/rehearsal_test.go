@@ -59,7 +59,7 @@ type ledger struct {
 }
 
 func emptyLedger(t *testing.T, genesis machine.Genesis, options machine.Options, memoryBytes int) *ledger {
-	genesis.Seed, genesis.Voters, genesis.Time, options.Loader = 1, 1, 1.8e18, loader{}
+	genesis.Seed, genesis.Voters, genesis.Time, options.Loader = 1, max(genesis.Voters, 1), 1.8e18, loader{}
 	l := &ledger{
 		Machine: must(machine.New(genesis, options)),
 		memory:  past.Memory{Size: memoryBytes}, rand: rand.New(rand.NewPCG(1, 2)), receipts: map[uint64]machine.Receipt{},

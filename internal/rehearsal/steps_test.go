@@ -9,6 +9,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
 )
@@ -208,6 +209,41 @@ func TestARehearsalBesideAPassOrAScheduleFindsNoFalseDifference(t *testing.T) {
 		p := l.rehearse(t, c.rules, Request{Repair: c.repair})
 		if w := p.Commands.Writes; w.Compared != 1 || w.Differ > 0 || w.Events[0].Differ > 0 || p.Timers.Differ > 0 || fmt.Sprint(p.Timers.Steps) != c.steps {
 			t.Errorf("%+v: got %s, with %+v", c, findings(p), p.Timers)
+		}
+	}
+}
+
+// Calls are held from the schedule's time on, and a timer comes due meanwhile. The forecast has its next run.
+func TestARehearsalLooksPastAScheduleThatAwaitsVotes(t *testing.T) {
+	l := emptyLedger(t, machine.Genesis{Module: plansModule("v1"), Level: int(release.Entries), Voters: 3}, machine.Options{}, 1<<20)
+	scheduled, same := l.stageModule(plansModule("dearer")), l.stageModule(plansModule("v1"))
+	l.apply(machine.Command{Kind: machine.Ready, Module: scheduled, Voter: 2}, machine.Command{Kind: machine.Ready, Module: same, Voter: 2})
+	l.apply(l.call("open", `{"account": "ann", "in": 1100}`))
+	l.apply(machine.Command{Kind: machine.Activate, Module: scheduled, Replaces: 1, At: l.Time() + 1e9})
+	l.apply(machine.Command{Kind: machine.Ready, Module: scheduled, Voter: 2, Incapable: true})
+	for range 1200 {
+		l.apply(machine.Command{Kind: machine.Ping})
+	}
+	p := l.rehearse(t, "v1", Request{})
+	wantText(t, fmt.Sprint(l.Catalog().Holds(l.Time()), p.Timers.Steps, p.Timers.Totals, p.Voids != nil), "true [{timer:renew 1 1 0 0 []}] [{money -10 -10 0}] true")
+}
+
+// Only the second of two voters is short, and only if the old rows are kept.
+func TestThePlanBlocksARewriteThatAVotersMemoryCannotHold(t *testing.T) {
+	l := subscribers(t, day)
+	for i := range 10 {
+		l.apply(l.call("open", `{"account": "k%d", "count": 10, "region": %q, "in": %d}`, i, strings.Repeat("x", 10_000), day))
+	}
+	module, used := l.stageModule(plansModule("split")), l.Usage().Quotas(&l.Catalog().Limits)[0].Used
+	for _, keep := range []bool{false, true} {
+		var accounts []*plan.Plan
+		for _, memory := range []float64{1 << 40, status.MemoryFor(2*used, 0, 0)} {
+			participant, since := l.participant(t)
+			participant.host.Memory = int64(memory)
+			accounts = append(accounts, must(participant.Run(Request{Module: module, Replaces: 1, Since: since, KeepOld: keep})))
+		}
+		if p := plan.Judge(accounts); p.Fits() == keep || keep && !strings.Contains(p.Blocks[0].Message, "fill the memory of test") {
+			t.Errorf("with KeepOld %v, it says %s", keep, findings(p))
 		}
 	}
 }
