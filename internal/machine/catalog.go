@@ -121,6 +121,8 @@ type Migration struct {
 	StuckKeys []string
 	Swept     bool // only stuck records are left, so more sweep steps would do nothing
 	Paused    bool // sweep steps do nothing, until it is resumed
+	// AwaitsRoom says that only the ceiling has paused it, and so a ceiling that leaves room resumes it.
+	AwaitsRoom bool
 
 	Tables  []uint8 // the ids of those that it converts
 	KeepOld bool    // an entry with no room for its old rows is stuck; after a repair without this, it goes on without them

@@ -41,6 +41,9 @@ func (m *Machine) setCeiling(c Ceiling) {
 		return
 	}
 	u.ceiling = c
+	if g := u.migration; g != nil && g.AwaitsRoom && m.room()+u.overdraft(c.NewRecords) > 0 {
+		u.pause(false)
+	}
 	m.publish(u)
 }
 

@@ -63,6 +63,24 @@ func TestASweepLeavesTheLastRoomUnderACeilingToCalls(t *testing.T) {
 	}
 }
 
+func TestOnlyACeilingWithRoomResumesARestoredSweep(t *testing.T) {
+	first, used := startWithRecords(t, 200)
+	apply(t, first, Command{Kind: SetCeiling, Ceiling: Ceiling{NewRecords: used}})
+	upgrade(t, first, variant(t, "tenths"))
+	apply(t, first, Command{Kind: Sweep})
+	m, err := Restore(bytes.NewReader(save(t, first.Snapshot())), Options{Loader: new(loader)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	for _, more := range []int64{1, 1000} {
+		apply(t, m, Command{Kind: SetCeiling, Ceiling: Ceiling{NewRecords: used + more}})
+		if got := m.Catalog().Sweeping(); got != (more > 1) {
+			t.Errorf("with a ceiling that is %d bytes higher, the sweep runs: %v", more, got)
+		}
+	}
+}
+
 func TestACeilingNeedsLevel4(t *testing.T) {
 	m := start(t, Genesis{Voters: 1, Level: release.Mended, Module: variant(t, "whole")}, Options{})
 	if r := receiptOf(t, m, Command{Kind: SetCeiling, Ceiling: Ceiling{NewRecords: 1}}); r.Reason != protocol.WrongLevel {

@@ -267,7 +267,7 @@ func (g *migration) encode(e *encoder) {
 	e.uint64(g.Left)
 	e.uint64(g.Stuck)
 	e.flag(g.Swept)
-	*e = append(*e, flag(g.Paused)+flag(g.repairNeeded)) // the second implies the first
+	*e = append(*e, flag(g.Paused)+flag(g.repairNeeded)+2*flag(g.AwaitsRoom)) // either of the last two implies the first, and excludes the other
 	e.string(g.cursor)
 	e.count(len(g.StuckKeys))
 	for _, key := range g.StuckKeys {
@@ -281,8 +281,8 @@ func decodeMigration(d *decoder) *migration {
 		Total: d.uint64(), Left: d.uint64(), Stuck: d.uint64(), Swept: d.flag(),
 	}}
 	pause := d.byte()
-	d.require(pause <= 2)
-	g.Paused, g.repairNeeded, g.cursor = pause > 0, pause == 2, d.string()
+	d.require(pause <= 3)
+	g.Paused, g.repairNeeded, g.AwaitsRoom, g.cursor = pause > 0, pause == 2, pause == 3, d.string()
 	for range d.count() {
 		g.StuckKeys = append(g.StuckKeys, d.string())
 	}
