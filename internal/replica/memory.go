@@ -6,6 +6,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/govern"
+	"example.com/rulebook/internal/replica/members"
 )
 
 // The quotas are set where the machines are not known, so they may allow more than a voter can hold. Every
@@ -30,7 +31,7 @@ func (r *Replica) watchMemory(smallest status.Machine) (full bool) {
 }
 
 // watchVoters leaves out those that are out of reach, so that the others go on if the smallest is stopped.
-// It also leaves out one that is smaller than the state already: no refusal could save it, and it may keep restarting.
+// It also leaves out one that the state has outgrown: no refusal could save it, and it may keep restarting.
 func (r *voting) watchVoters() {
 	var smallest status.Machine
 	consider := func(voter int, memory int64) {
@@ -41,9 +42,9 @@ func (r *voting) watchVoters() {
 	if r.roster.VotesHere() {
 		consider(r.Self, r.Memory)
 	}
-	held := r.held()
+	state := r.footprint()
 	for voter, p := range r.roster.InReach() {
-		if p.Report.Memory >= held {
+		if !state.outgrows(p.Report) {
 			consider(voter, p.Report.Memory)
 		}
 	}
@@ -62,12 +63,12 @@ func (r *Replica) NoteMemory(use status.MemoryUse) {
 
 // memoryAlarms speak for the members that cannot: one that keeps being killed is hardly ever there to be asked.
 func (r *voting) memoryAlarms() (alarms []string) {
-	held := r.held()
+	state := r.footprint()
 	for member, p := range r.roster.Everyone() {
 		switch name := r.roster.Name(member); {
 		case p.Report == nil:
-		case p.Report.Memory != 0 && p.Report.Memory < held:
-			alarms = append(alarms, fmt.Sprintf("%s is short of memory: it has %d MiB, and the state alone takes %d. Give it more", name, p.Report.Memory>>20, held>>20))
+		case state.outgrows(p.Report):
+			alarms = append(alarms, fmt.Sprintf("%s is short of memory: it has %d MiB, and the state needs %d. Give it more", name, p.Report.Memory>>20, state.needed>>20))
 		case p.Report.ShortOfMemory && !r.roster.Reachable(member):
 			alarms = append(alarms, fmt.Sprintf("%s was short of memory when it was last heard, and may have been killed for that. Its log says more", name))
 		}
@@ -75,10 +76,15 @@ func (r *voting) memoryAlarms() (alarms []string) {
 	return alarms
 }
 
-// held returns the bytes of the records and the receipts.
-func (r *Replica) held() (bytes int64) {
-	for _, q := range r.quotas() {
-		bytes += q.Used
-	}
-	return bytes
+// footprint is the bytes of the records and the receipts, and the memory that a replica usually needs for them.
+type footprint struct{ held, needed int64 }
+
+func (r *Replica) footprint() footprint {
+	records, receipts, long := status.Each(r.quotas())
+	return footprint{records.Used + receipts.Used + long.Used, int64(status.MemoryFor(records.Used, receipts.Used, long.Used))}
+}
+
+// outgrows reports whether a member is too small already. One that serves has shown that it can do with less than is usual.
+func (f footprint) outgrows(member *members.Report) bool {
+	return member.Memory != 0 && (member.Memory < f.held || member.Memory < f.needed && !member.Serving)
 }
