@@ -17,6 +17,8 @@ type Disk struct {
 	// State is the size of the records and receipts, and Growth how much of that is newer than the snapshot.
 	State  int64 `json:"state_bytes"`
 	Growth int64 `json:"growth_bytes"`
+	// Unarchived is the part of the log that an archive lacks. Nothing could replace it, so it is not dropped to make room.
+	Unarchived int64 `json:"unarchived_bytes,omitempty"`
 }
 
 // The percentages of its room from which a replica raises an alarm, and from which new records are refused.
@@ -56,13 +58,27 @@ func (d Disk) ForGrowth() int64 { return (d.Room() - d.Needed() + d.Stretch()) /
 func (d Disk) Outgrown() bool { return d.Needed()-2*d.Stretch() > d.Room() }
 
 // Exhausted reports whether the log is about to take the last of the room.
-func (d Disk) Exhausted() bool { return d.Free < max(d.Slack()/2, d.Stretch()/4) }
+// One that grows for an archive must leave room for the snapshot that will let it shrink again.
+func (d Disk) Exhausted() bool {
+	free := d.Free
+	if d.awaitsArchive() && !d.Outgrown() {
+		free -= d.NextSnapshot() + d.Floor()
+	}
+	return free < max(d.Slack()/2, d.Stretch()/4)
+}
 
-// Tight reports whether the state could fill the disk within seconds.
-func (d Disk) Tight() bool { return d.Total > 0 && d.ForNewRecords() < 256*mib }
+// awaitsArchive reports whether an archive lacks half of the log that fits.
+func (d Disk) awaitsArchive() bool { return d.Unarchived > max(d.LogFits(), d.Stretch())/2 }
+
+// Tight reports whether the state or the log could fill the disk within seconds.
+func (d Disk) Tight() bool { return d.Total > 0 && (d.ForNewRecords() < 256*mib || d.Exhausted()) }
 
 // Alarm is empty while there is room.
 func (d Disk) Alarm() string {
+	if d.awaitsArchive() {
+		return fmt.Sprintf("its disk is short of room: it keeps %d MiB of log that an archive lacks, and calls are refused if that outgrows the %d MiB that fit. "+
+			"Bring `rulebook archive` back, enlarge the volume, or give that command --retire and accept a gap", d.Unarchived/mib, d.LogFits()/mib)
+	}
 	nearlyFull := d.Free < min(d.Total/20, 512*mib)
 	if d.Percent() < diskAlarm && !nearlyFull {
 		return ""

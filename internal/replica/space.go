@@ -36,7 +36,7 @@ type voterDisk struct {
 	voter int
 }
 
-// limitingDisk chooses, among the tight disks, the one that the cluster must go by. It passes over as many as the cluster
+// limitingDisk sorts the tight disks by their room, and chooses the one that the cluster must go by. It passes over as many as the cluster
 // can do without, if no refusal could save them. So another program that fills a minority's disks holds up no caller.
 func limitingDisk(tight []voterDisk, dispensable int) voterDisk {
 	slices.SortStableFunc(tight, func(a, b voterDisk) int { return cmp.Compare(a.State+a.ForGrowth(), b.State+b.ForGrowth()) })
@@ -66,19 +66,25 @@ func (r *voting) watchDisks() {
 		consider(voter, p.Report.Disk)
 	}
 	dispensable := max(present-r.roster.Majority(), 0)
-	r.advice.SetDisksFull(exhausted > dispensable)
+	r.advice.SetDisksFull(exhausted > dispensable && present >= r.roster.Majority())
 	if r.raft.Leads() && r.serving() && r.loop.Ticks() >= r.ceilingAt {
-		r.moveCeiling(limitingDisk(tight, dispensable))
+		r.moveCeiling(tight, dispensable)
 	}
 }
 
-func (r *voting) moveCeiling(d voterDisk) {
-	shown := r.applier.Shown()
+// moveCeiling refuses new records to save any voter, but charges only to save the majority.
+func (r *voting) moveCeiling(tight []voterDisk, dispensable int) {
+	shown, d := r.applier.Shown(), limitingDisk(tight, dispensable)
+	size := int64(shown.Usage.Size())
 	var wanted machine.Ceiling
 	if d.Total > 0 {
-		wanted = ceilingFor(d.Disk, int64(shown.Usage.Size()), r.quotas())
+		wanted.NewRecords = ceilingFor(d.Disk, size, r.quotas()).NewRecords
 	}
-	if !release.DiskCeiling.At(shown.Catalog.Level) || near(shown.Catalog.Ceiling, wanted, d.Stretch()/16) {
+	if len(tight) > dispensable {
+		wanted.Quotas = ceilingFor(tight[dispensable].Disk, size, r.quotas()).Quotas
+	}
+	settled := near(shown.Catalog.Ceiling, wanted, d.Stretch()/16) && !r.wouldResumeSweep(wanted)
+	if settled || !release.DiskCeiling.At(shown.Catalog.Level) {
 		return
 	}
 	if shown.Catalog.Ceiling == (machine.Ceiling{}) {
@@ -86,6 +92,15 @@ func (r *voting) moveCeiling(d voterDisk) {
 	}
 	r.ceilingAt = r.loop.Ticks() + ceilingTicks
 	r.intake.Admit((&machine.Command{Kind: machine.SetCeiling, Ceiling: wanted}).Append(nil), func(machine.Receipt, error) {})
+}
+
+// wouldResumeSweep reports whether a sweep awaits room that a ceiling leaves, as deletes may make without moving it.
+func (r *voting) wouldResumeSweep(c machine.Ceiling) bool {
+	if g := r.Catalog().Migration; g == nil || !g.AwaitsRoom {
+		return false
+	}
+	records, _, _ := status.Each(r.quotas())
+	return records.Used < c.NewRecords
 }
 
 // ceilingFor shares out the room on a disk, for a state of some size. Each quota may take half of what is left, and

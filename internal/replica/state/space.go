@@ -19,6 +19,7 @@ func (k *Keeper) Space() status.Disk {
 		return status.Disk{}
 	}
 	space := k.space
+	space.Unarchived = int64(k.Trimmer.unarchived)
 	if k.Live() {
 		space.State = int64(k.cfg.Applier.Head().Usage.Size())
 		space.Growth = max(space.State-int64(k.measuredSize), 0)
@@ -34,12 +35,16 @@ func (k *Keeper) logFits() uint64 {
 	return uint64(k.Space().LogFits())
 }
 
-// shed drops what does not fit of the log behind the snapshot, whoever wants it. They can copy the snapshot instead.
+// shed drops what does not fit of the log behind the snapshot, as far as the archives hold it. A replica that wants it can copy the snapshot instead.
 // It does not wait for a state, since the log goes on growing while one loads.
-func (t *Trimmer) shed() {
+func (t *Trimmer) shed(archived uint64) {
+	t.unarchived = 0
+	if archived < t.milestones[len(t.milestones)-1].index {
+		t.unarchived = t.after(archived)
+	}
 	for fits := t.keeper.logFits(); t.kept() > fits && len(t.milestones) > 1; {
 		next := t.milestones[1].index
-		if next > t.keeper.Snapshots.onDisk.Index || t.cutOff() {
+		if next > min(t.keeper.Snapshots.onDisk.Index, archived) || t.cutOff() {
 			return
 		}
 		t.cfg.Log.Trim(next)

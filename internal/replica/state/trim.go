@@ -24,6 +24,7 @@ type Trimmer struct {
 	logged     uint64 // bytes of the log at the start, and saved since
 	milestones []milestone
 	released   uint64 // bytes since the present state was loaded
+	unarchived uint64 // bytes that an archive lacks
 	trimAt     uint64 // while it is halted: the batch that the next snapshot must reach, or 0
 
 	size uint64 // of the state, when there last was one
@@ -73,9 +74,9 @@ func (t *Trimmer) Saving(writes []consensus.Write) {
 	}
 }
 
-// Tick drops the log that no replica is likely to ask for. It takes the first batch that a child or an archive needs.
-func (t *Trimmer) Tick(readersWant func() uint64) {
-	if t.shed(); t.cfg.Loop.Ticks()%trimTicks != 0 {
+// Tick drops the log that no replica is likely to ask for. It takes the first batch that a child needs, and that an archive does.
+func (t *Trimmer) Tick(childrenWant func() uint64, archivesWant uint64) {
+	if t.shed(archivesWant); t.cfg.Loop.Ticks()%trimTicks != 0 {
 		return
 	}
 	if t.keeper.phase == Halted {
@@ -86,7 +87,7 @@ func (t *Trimmer) Tick(readersWant func() uint64) {
 		return
 	}
 	t.measure()
-	wanted := t.wantedFrom(readersWant())
+	wanted := t.wantedFrom(min(childrenWant(), archivesWant))
 	for len(t.milestones) > 1 {
 		m, after := t.milestones[0], t.kept()
 		if m.index > t.keeper.Snapshots.onDisk.Index || after < t.least() || m.index > wanted && after < t.most() {
