@@ -81,8 +81,10 @@ func (w *world) gamble() {
 	w.gambles = append(w.gambles, g)
 	command := w.newCall("pay", args{From: g.account, To: "the house", Amount: -stake}).Append(nil)
 	b.on(0, func() {
-		b.replica.Submit(command, func(_ machine.Receipt, err error) {
-			if unserved, ok := errors.AsType[*replica.Unserved](err); !ok {
+		b.replica.Submit(command, func(receipt machine.Receipt, err error) {
+			if receipt.Reason == protocol.StateFull {
+				g.mostRuns = 0
+			} else if unserved, ok := errors.AsType[*replica.Unserved](err); !ok {
 				g.leastRuns = 1
 			} else if !unserved.Unknown {
 				g.mostRuns = 0
