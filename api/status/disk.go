@@ -58,34 +58,28 @@ func (d Disk) ForGrowth() int64 { return (d.Room() - d.Needed() + d.Stretch()) /
 func (d Disk) Outgrown() bool { return d.Needed()-2*d.Stretch() > d.Room() }
 
 // Exhausted reports whether the log is about to take the last of the room.
-// One that grows for an archive must leave room for the snapshot that will let it shrink again.
 func (d Disk) Exhausted() bool {
-	free := d.Free
-	if d.awaitsArchive() && !d.Outgrown() {
-		free -= d.NextSnapshot() + d.Floor()
-	}
-	return free < max(d.Slack()/2, d.Stretch()/4)
+	return d.Free < max(d.Slack()/2, d.Stretch()/4) || d.Unarchived > d.forArchives() && !d.Outgrown()
 }
 
-// awaitsArchive reports whether an archive lacks half of the log that fits.
-func (d Disk) awaitsArchive() bool { return d.Unarchived > max(d.LogFits(), d.Stretch())/2 }
+// forArchives returns how much log may await an archive. It leaves room for the snapshot that lets the log shrink again.
+func (d Disk) forArchives() int64 { return d.LogFits() + d.Stretch()/2 }
 
 // Tight reports whether the state or the log could fill the disk within seconds.
 func (d Disk) Tight() bool { return d.Total > 0 && (d.ForNewRecords() < 256*mib || d.Exhausted()) }
 
 // Alarm is empty while there is room.
 func (d Disk) Alarm() string {
-	if d.awaitsArchive() {
-		return fmt.Sprintf("its disk is short of room: it keeps %d MiB of log that an archive lacks, and calls are refused if that outgrows the %d MiB that fit. "+
-			"Bring `rulebook archive` back, enlarge the volume, or give that command --retire and accept a gap", d.Unarchived/mib, d.LogFits()/mib)
-	}
-	nearlyFull := d.Free < min(d.Total/20, 512*mib)
-	if d.Percent() < diskAlarm && !nearlyFull {
+	nearlyFull, awaitsArchive := d.Free < min(d.Total/20, 512*mib), d.Unarchived > d.forArchives()/2
+	if d.Percent() < diskAlarm && !nearlyFull && !awaitsArchive {
 		return ""
 	}
 	consequence := fmt.Sprintf("New records are refused from %d%%", diskFull)
 	if d.Outgrown() {
 		consequence = "Its next snapshot may not fit, and the log would then fill the rest"
+	} else if awaitsArchive {
+		consequence = fmt.Sprintf("It also keeps %d MiB of log that an archive lacks, and calls are refused from %d MiB, until `rulebook archive` catches up or is retired",
+			d.Unarchived/mib, d.forArchives()/mib)
 	}
 	return fmt.Sprintf("its disk is short of room: two snapshots and the log need %d MiB, which is %d%% of the %d MiB that it can use, and %d MiB are free. "+
 		"%s. Enlarge the volume, or remove other files from it", d.Needed()/mib, d.Percent(), d.Room()/mib, d.Free/mib, consequence)
