@@ -77,7 +77,7 @@ func Bill(fee int64, failOn string) sdk.Part {
 			return
 		}
 		m.Paid += fee
-		m.Notes += strings.Repeat("x", m.Grow)
+		m.Notes += strings.ToLower(strings.Repeat("X", m.Grow)) // which burns fuel for each byte
 		members.Put(e, m)
 		bills.Append(e, &Amount{fee})
 		billed.Emit(e, &Amount{fee})
