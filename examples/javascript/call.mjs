@@ -10,35 +10,55 @@ import { connect } from "node:http2";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
+/**
+ * A receipt, or else a refusal.
+ * @typedef {{outcome?: string, index?: string, reply?: unknown, code?: string, message?: string, retryable?: boolean}} Answer
+ */
+
 // In milliseconds. The key is kept for five minutes, so one minute of resending is safe.
 const HEAD_START = 250;
 const ONE_TRY = 5000;
 const PATIENCE = 60_000;
 
 const [folder, method, args = "{}"] = process.argv.slice(2);
-const read = (name) => readFileSync(`${folder}/${name}`);
+/** @param {string} name */
+const read = (name) => readFileSync(`${folder}/${name}`, "utf8");
 const secure = existsSync(`${folder}/ca.pem`);
 const credentials = secure ? { ca: read("ca.pem"), cert: read("cert.pem"), key: read("key.pem") } : {};
 const { replicas } = JSON.parse(read("cluster.json"));
 
+/**
+ * @param {string} address
+ * @param {string} key
+ * @param {string} body
+ * @param {AbortSignal} signal
+ * @returns {Promise<Answer>}
+ */
 async function post(address, key, body, signal) {
-  const session = connect(`${secure ? "https" : "http"}://${address}`, { ...credentials, signal });
+  const socketOptions = { ...credentials, signal };
+  const session = connect(`${secure ? "https" : "http"}://${address}`, socketOptions);
   session.on("error", () => {}); // The request hears of it too.
   try {
     const headers = { ":method": "POST", ":path": `/v1/call/${method}?integers=strings`, "idempotency-key": key };
     return JSON.parse(await text(session.request(headers, { signal: AbortSignal.timeout(ONE_TRY) }).end(body)));
   } catch (error) {
-    return { code: "unreachable", message: error.message, retryable: true };
+    return { code: "unreachable", message: /** @type {Error} */ (error).message, retryable: true };
   } finally {
     session.destroy();
   }
 }
 
-// A replica that is late may only be slow. So its try goes on while the next begins, and the first answer counts.
+/**
+ * A replica that is late may only be slow. So its try goes on while the next begins, and the first answer counts.
+ * @param {string} body
+ * @returns {Promise<Answer>}
+ */
 async function call(body) {
   const key = randomUUID();
   const tries = [];
+  /** @type {Answer} */
   let latest = { code: "timeout", message: "no replica answered" };
+  /** @type {(answer: Answer) => void} */
   let settle;
   const settled = new Promise((resolve) => (settle = resolve));
   try {
