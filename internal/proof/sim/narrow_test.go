@@ -65,3 +65,42 @@ func TestALeaderOnANarrowLinkSaysSoAndHandsOverForGood(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkIsNotBlamedForOtherTroubles(t *testing.T) {
+	t.Parallel()
+	stutter := func(w *world, stop time.Duration, hosts ...*host) {
+		for _, h := range hosts {
+			w.after(w.upTo(stop), func() { w.every(stop+20*time.Millisecond, func() { h.pausedUntil = w.now + stop }) })
+		}
+	}
+	for name, trouble := range map[string]func(w *world, leader *host, length time.Duration){
+		"a starved leader": func(w *world, leader *host, length time.Duration) { stutter(w, length, leader) },
+		"starved followers": func(w *world, leader *host, length time.Duration) {
+			stutter(w, length, slices.Concat(w.machines[1:leader.voter], w.machines[leader.voter+1:])...)
+		},
+		"a starved cluster": func(w *world, _ *host, length time.Duration) { stutter(w, length, w.machines[1:]...) },
+		"one break in the link": func(w *world, leader *host, length time.Duration) {
+			w.partition(1<<leader.voter, false)
+			w.hold = true
+			w.after(length, func() { w.partition(0, false) })
+		},
+	} {
+		for _, length := range []time.Duration{90 * time.Millisecond, 150 * time.Millisecond, 220 * time.Millisecond, 400 * time.Millisecond} {
+			w := newWorld(rules(t), rand.New(rand.NewPCG(1, 1)), 7, tracer())
+			w.weather = fairWeather
+			blamed := func(h *host) bool {
+				return slices.ContainsFunc(h.boot.replica.Status().Alarms, func(a string) bool { return strings.Contains(a, "too narrow") })
+			}
+			err := w.play(replica.DefaultSizes(), func() {
+				w.runFor(3 * time.Second)
+				trouble(w, w.machines[w.lastLeader], length)
+				if w.runFor(5 * time.Second); slices.ContainsFunc(w.machines[1:], blamed) {
+					t.Errorf("a link is blamed for %s, with stops of %v", name, length)
+				}
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
