@@ -69,6 +69,6 @@ func showMigration(w io.Writer, m *status.Migration) {
 	if m.RepairNeeded {
 		fmt.Fprintf(w, "A repair was rolled back. %s.\n", status.RepairAdvice)
 	} else if m.Paused {
-		fmt.Fprintln(w, "The sweep is paused, until `rulebook migration resume`.")
+		fmt.Fprintln(w, "The sweep is paused, until `rulebook migration resume`. If short disks paused it, it goes on once they have room.")
 	}
 }
