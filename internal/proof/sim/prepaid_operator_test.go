@@ -98,7 +98,8 @@ func (p *business) operate() {
 	}{
 		{.7, 900 * ms, func() { p.tryUpgrade(machine.Command{KeepOld: p.chance(.7)}) }},
 		{.7, 700 * ms, func() { p.tryUpgrade(machine.Command{KeepOld: p.chance(.7), At: p.midnight()}) }},
-		{.3, 1500 * ms, func() { p.tryUpgrade(machine.Command{Repair: true}) }},
+		{.3, 1500 * ms, func() { p.tryUpgrade(machine.Command{Repair: true, At: pick(p.world, 0, p.midnight())}) }},
+		{.4, 900 * ms, func() { p.tryUpgrade(machine.Command{Probation: protocol.Terms{Window: 100}}) }},
 		{.6, 600 * ms, func() { p.order(p.rollback()) }},
 		{.7, 700 * ms, func() { p.order(p.gift(p.rng.Int64N(10))) }},
 		{.5, 700 * ms, p.tryDrop},
@@ -159,8 +160,6 @@ func (p *business) tidyUp() {
 		p.keepResuming()
 	}
 }
-
-func twinOf(edition int) int { return edition + edition%2*2 - 1 }
 
 // droppedRepair reports whether the last repair has been rolled back.
 func droppedRepair(versions []machine.Version) (dropped bool) {

@@ -123,7 +123,7 @@ func (p *business) call(name string, a steps.Args) {
 			return
 		}
 		told := steps.Call{Index: got.Index, Time: got.Time, Version: got.Version, Method: name, Args: a, Outcome: feed.Outcome(got.Outcome.String())}
-		if err := method.Reply.Unmarshal(got.Reply, &told.Reply); err != nil {
+		if err := method.Reply.Unmarshal(got.Reply, &told.Reply); err != nil && got.Outcome != machine.Failed {
 			p.fail(steps.WrongAnswer, "the reply at index %d is malformed: %v", got.Index, err)
 		}
 		p.seen.Answers = append(p.seen.Answers, told)
@@ -208,6 +208,9 @@ func (p *business) audit() {
 	}
 	for what, n := range p.seen.Count() {
 		p.stats[what] += n
+	}
+	for _, v := range p.catalog.Versions {
+		p.stats[fmt.Sprint("version by ", v.Why)]++
 	}
 }
 

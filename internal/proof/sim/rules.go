@@ -56,6 +56,9 @@ func module(version int) []byte {
 	return bytes.Repeat([]byte{byte(version)}, size)
 }
 
+// twinOf returns the other module of the same layout.
+func twinOf(version int) int { return version + version%2*2 - 1 }
+
 // programs is one host's replica.Programs.
 type programs struct {
 	rules *Rules
@@ -78,7 +81,7 @@ func (p *programs) Load(_ protocol.Hash, wasm []byte) (*sandbox.Program, error) 
 	}
 	if p.wrongLoads > 0 {
 		p.wrongLoads--
-		version += version%2*2 - 1 // the other one of the same layout
+		version = twinOf(version)
 	}
 	return p.rules.programs[cmp.Or(p.instead, version)], nil
 }

@@ -122,6 +122,9 @@ func (m *model) call(r *run, method string, c Args) (_ feed.Outcome, _ Reply, to
 	if !m.accounts[c.To].open || a.balance < c.Amount {
 		return feed.Declined, was, touched
 	}
+	if c.Amount%10 == 9 {
+		return feed.Failed, Reply{}, touched
+	}
 	a.balance -= c.Amount
 	if r.has(expire) {
 		a.timers[expire] = r.timerFor(c.At)

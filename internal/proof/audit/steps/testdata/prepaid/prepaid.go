@@ -82,7 +82,7 @@ func open(tx sdk.Tx[Account], c Args) (Reply, error) {
 	return show(e), nil
 }
 
-// pay writes and emits before it may decline.
+// pay writes and emits before it may decline or fail.
 func pay(tx sdk.Tx[Account], c Args) (Reply, error) {
 	e := tx.At(c.Key)
 	a, exists := accounts.Get(e)
@@ -106,6 +106,9 @@ func pay(tx sdk.Tx[Account], c Args) (Reply, error) {
 	}
 	payee.Balance += c.Amount
 	accounts.Put(to, mark(to, payee))
+	if c.Amount%10 == 9 {
+		panic("cannot pay")
+	}
 	return show(e), nil
 }
 
