@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
@@ -104,15 +105,20 @@ func warnOfDroppedRepair(ctx context.Context, cluster *client.Client, o client.O
 	if at < 0 {
 		return err
 	}
-	if m := o.Migration; m != nil && m.Version > o.Fallback.Number && m.Doing == "" {
+	if m := o.Migration; m != nil && m.Version > o.Fallback.Number && converts(m) {
 		out.say("Version %d repaired the conversion of the running migration. After a rollback: %s.", m.Version, status.RepairAdvice)
 		return nil
 	}
 	d, _, err := cluster.Describe(ctx, o.Fallback.Number)
 	if err == nil && d.HasParts() {
-		out.say("Version %d is a repair. After a rollback, any key that still has a step outstanding from before that repair is refused, until `rulebook upgrade RULES --repair`.", versions[at].Number)
+		out.say("Version %d is a repair. After a rollback, the steps that are already due keep its code, and later timers run that of version %d.", versions[at].Number, o.Fallback.Number)
 	}
 	return err
+}
+
+// converts tells a change of layout from a job or a drop.
+func converts(m *client.Migration) bool {
+	return m.Doing == "" || strings.HasPrefix(m.Doing, "migrating ")
 }
 
 // spareSchedule fails if another version would void a scheduled upgrade, unless that is forced.

@@ -51,7 +51,7 @@ type Settled struct {
 	Log      entry.Log
 	Fuel     int64
 	Failures []Failure // of the timers and jobs in the log
-	// Stuck is set if a conversion failed, or a step awaits a repair. The entry is then as the steps before that one left it.
+	// Stuck is set if a conversion failed, or awaits a repair. The entry is then as the steps before that one left it.
 	Stuck *Failure
 	// CatchingUp says that more timers are due than one command may run. To go on, settle Record.
 	CatchingUp bool
@@ -138,7 +138,7 @@ func (c *copies) add(number int, value []byte, layout uint32, exists bool) {
 
 // Suppose returns the catalog that would follow a command at a logged time, for a Settler to try its steps.
 // The command is a Job, or an Activate that has been judged already, with its module and that module's description.
-// An activation takes effect at its At, if it has one. The error says why a job would be refused.
+// The error says why a job would be refused.
 //
 // If the command begins a pass, the running one is taken to have ended: settle entries under c first, and leave out the stuck ones.
 func (c *Catalog) Suppose(command Command, module []byte, d *schema.Description, time int64) (*Catalog, error) {
@@ -147,7 +147,7 @@ func (c *Catalog) Suppose(command Command, module []byte, d *schema.Description,
 	if command.Kind == Job || len(c.Converts(d)) > 0 {
 		u.migration = nil
 	}
-	m := &Machine{head: head{time: max(time, command.At)}, table: table.New(0, 0)}
+	m := &Machine{head: head{time: time}, table: table.New(0, 0)}
 	defer m.table.Close()
 	m.table.Put(table.Record{Key: []byte("any")}) // or a pass would end as it began
 	if command.Kind == Job {

@@ -36,7 +36,6 @@ func (r *Registry) encode(e *encoder) {
 	e.flag(r.TimersPaused)
 	e.uint32(r.restamps)
 	e.uint32(r.repair)
-	e.flag(r.repairDropped)
 }
 
 // decodeRegistry needs the versions.
@@ -52,7 +51,7 @@ func (u *upgrades) decodeRegistry(d *decoder) {
 		for range d.count() {
 			r.Jobs = append(r.Jobs, decodeJob(d))
 		}
-		r.TimersPaused, r.restamps, r.repair, r.repairDropped = d.flag(), d.uint32(), d.uint32(), d.flag()
+		r.TimersPaused, r.restamps, r.repair = d.flag(), d.uint32(), d.uint32()
 		d.require(len(r.starts) == len(u.versions) && int(r.repair) <= len(u.versions) && len(r.Tables) <= mostIDs)
 	}
 	if !d.bad {

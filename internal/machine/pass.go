@@ -35,13 +35,7 @@ func (s *settler) runPass(key []byte, e *entry.Entry, done *settlement) (err err
 func (s *settler) runJob(key []byte, e *entry.Entry, done *settlement) error {
 	u := s.step.upgrades
 	g, job := u.migration, u.registry.lastJob()
-	switch _, found := e.Row(job.Table); {
-	case !found:
-		return nil
-	case g.repairNeeded:
-		done.stopped = &stuckError{key: string(key), step: "job " + job.Name, reason: protocol.RepairNeeded}
-		return nil
-	case job.Stopped:
+	if _, found := e.Row(job.Table); !found || job.Stopped {
 		return nil
 	}
 	if err := s.beginStep(&s.converter, e, g.Version); err != nil {

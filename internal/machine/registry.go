@@ -25,10 +25,9 @@ type Registry struct {
 	// Converted is the latest version that changed a table's layout, or 0.
 	Converted uint32
 
-	starts        []int64 // for each version, the first due time that it owns; 0 for one from below level 4
-	restamps      uint32  // passes that have left the records' layout as it was
-	repair        uint32  // the latest version that is a repair; it runs the timers that were outstanding then
-	repairDropped bool    // it was rolled back, so nothing may run those
+	starts   []int64 // for each version, the first due time that it owns; 0 for one from below level 4
+	restamps uint32  // passes that have left the records' layout as it was
+	repair   uint32  // the latest version that is a repair; it runs the timers that were outstanding then, even after a rollback
 
 	bindings []*binding // of each version
 	sum      table.Sum
@@ -126,12 +125,6 @@ func (r *Registry) owner(due int64) uint32 {
 // VersionFor returns the version that is next to run a timer. If the timer waits, that version may be yet to come.
 func (r *Registry) VersionFor(t entry.Timer) uint32 { return max(r.owner(t.Due), t.After+1, r.repair) }
 
-// awaitsRepair reports whether a timer has no code to trust: a repair replaced its own, and was rolled back.
-// One that has been tried never holds up its key.
-func (r *Registry) awaitsRepair(t entry.Timer) bool {
-	return r.repairDropped && t.After == 0 && r.owner(t.Due) < r.repair
-}
-
 // setRegistry completes r from the versions, and makes it u's. All but what encodeRegistry writes is derived here,
 // so below level 4, which stores no registry, a restored machine has the same one as a machine that never stopped.
 func (u *upgrades) setRegistry(r Registry) {
@@ -193,9 +186,7 @@ func (u *upgrades) enroll(start int64) {
 	if release.Entries.At(u.level) {
 		r.starts = append(slices.Clip(r.starts), start)
 		if v.Repair {
-			r.repair, r.repairDropped = v.Number, false
-		} else if v.Restores != 0 && v.Restores < r.repair {
-			r.repairDropped = true
+			r.repair = v.Number
 		}
 	}
 	u.setRegistry(r)

@@ -150,8 +150,6 @@ func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *set
 		switch t, at, found := r.nextTimer(e, until); {
 		case !found:
 			return nil
-		case r.awaitsRepair(t):
-			done.stopped = &stuckError{key: string(key), step: "timer " + r.Timers[t.ID].Name, reason: protocol.RepairNeeded}
 		case s.spent >= catchUpFuel:
 			done.stopped = errCatchingUp
 		default:

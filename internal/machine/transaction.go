@@ -152,7 +152,7 @@ func (tx *transaction) open(key []byte, blind bool) (*working, error) {
 	}
 	if stuck, ok := r.stopped.(*stuckError); ok {
 		// From level 3 on, a call may replace or delete a record that cannot be converted, if it has not read it, and the key has nothing else.
-		if blind && stuck.step == conversion && r.Plain() && release.ReplaceableStuckRecords.At(tx.upgrades.level) {
+		if blind && r.Plain() && release.ReplaceableStuckRecords.At(tx.upgrades.level) {
 			r.stopped = nil
 		} else {
 			tx.worker.report(stuck.method(), stuck.reason, stuck.printed)

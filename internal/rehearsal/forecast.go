@@ -39,7 +39,7 @@ type future struct {
 
 	first, record table.Record
 	entry         entry.Entry // as it was at first
-	stopped       bool        // a step awaits a repair, or too many are overdue
+	stopped       bool        // a conversion awaits a repair, or too many are overdue
 	events        []emitted
 	runs          []run
 }
