@@ -92,6 +92,8 @@ func commandsFor(t testing.TB, m *Machine, w words) []Command {
 		return []Command{{Kind: DropTable, Name: w[1]}}
 	case "quota":
 		return []Command{{Kind: SetQuotas, Quotas: Quotas{Records: w.number("records")}}}
+	case "ceiling":
+		return []Command{{Kind: SetCeiling, Ceiling: Ceiling{Quotas{Records: w.number("records")}, w.number("records")}}}
 	case "raise":
 		return []Command{{Kind: RaiseLevel, Level: uint32(w.number("level"))}}
 	case "job":
