@@ -19,7 +19,7 @@ type anyLoader struct{ program *sandbox.Program }
 func (l anyLoader) Load(protocol.Hash, []byte) (*sandbox.Program, error) { return l.program, nil }
 
 func loadAny(t testing.TB, name string) anyLoader {
-	wasm := variant(t, name)
+	wasm := stepsModule(t, name)
 	program, err := new(loader).Load(protocol.HashOf(wasm), wasm)
 	if err != nil {
 		t.Fatal(err)

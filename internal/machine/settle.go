@@ -73,8 +73,8 @@ type settler struct {
 	machine *Machine // only to load modules
 
 	// A step may run in the middle of a call, so it never uses that call's instance.
-	converter runner    // for the running pass
-	timers    [8]runner // the one used last comes first; to start one takes milliseconds
+	converter runner   // for the running pass
+	timers    []runner // for each module whose timers it has run, until Unload
 
 	step step
 	held []byte // the rows that have been written
@@ -187,17 +187,14 @@ func (s *settler) runTimer(key []byte, e *entry.Entry, t entry.Timer, version ui
 	return nil
 }
 
-// timerRunner returns the runner for a module, which may be yet to open. It closes the one that has been idle longest if need be.
+// timerRunner returns the runner for a module, which may be yet to open.
 func (s *settler) timerRunner(module protocol.Hash) *runner {
-	i := slices.IndexFunc(s.timers[:], func(r runner) bool { return r.module == module })
-	if i < 0 {
-		i = len(s.timers) - 1
-		s.timers[i].close()
+	if i := slices.IndexFunc(s.timers, func(r runner) bool { return r.module == module }); i >= 0 {
+		return &s.timers[i]
 	}
-	for ; i > 0; i-- {
-		s.timers[i-1], s.timers[i] = s.timers[i], s.timers[i-1]
-	}
-	return &s.timers[0]
+	open := slices.DeleteFunc(s.timers, func(r runner) bool { return r.instance == nil })
+	s.timers = append(open, runner{})
+	return &s.timers[len(open)]
 }
 
 // beginStep readies a runner and a copy of an entry for a version's code.
