@@ -127,14 +127,14 @@ func (e *Entry) Decode(layout uint32, value []byte) error {
 	rest := value[1:]
 	for range value[0] {
 		t, size := readTimer(rest)
-		if size == 0 {
+		if n := len(e.Timers); size == 0 || n > 0 && t.ID <= e.Timers[n-1].ID {
 			return ErrDamaged
 		}
 		e.Timers, rest = append(e.Timers, t), rest[size:]
 	}
 	for len(rest) >= rowBytes {
 		end := rowBytes + int(binary.LittleEndian.Uint16(rest[1:]))
-		if end > len(rest) {
+		if n := len(e.Rows); end > len(rest) || n > 0 && rest[0] <= e.Rows[n-1].Table {
 			return ErrDamaged
 		}
 		e.Rows, rest = append(e.Rows, Row{rest[0], rest[rowBytes:end:end]}), rest[end:]

@@ -55,14 +55,28 @@ func TestALogKeepsStepsApartFromTheCall(t *testing.T) {
 	}
 }
 
+func findsAll(e *Entry) bool {
+	lostRow := func(r Row) bool {
+		value, found := e.Row(r.Table)
+		return !found || !bytes.Equal(value, r.Value)
+	}
+	lostTimer := func(t Timer) bool { return e.Timer(t.ID) != t }
+	return !slices.ContainsFunc(e.Rows, lostRow) && !slices.ContainsFunc(e.Timers, lostTimer)
+}
+
 // Memory may be spoilt, and a replica must live to find that out.
 func FuzzDamageNeverPanics(f *testing.F) {
 	f.Add([]byte{2, 4, 2, 0, 0, 0, 0, 0, 0, 0x80, 1})
 	f.Add(bytes.Repeat([]byte{0xff}, 20))
+	f.Add([]byte{0, 2, 0, 0, 1, 0, 0})                                     // rows out of order
+	f.Add([]byte{2, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0}) // timers too, of which the second could never be unset
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var e Entry
 		if Next(Headed, b); e.Decode(Headed, b) == nil && e.Size() > len(b) {
 			t.Errorf("%d bytes decode to %d", len(b), e.Size())
+		}
+		if e.Decode(Headed, b) == nil && !findsAll(&e) {
+			t.Errorf("%x decodes to %+v, which cannot find its own parts", b, e)
 		}
 		for s := range Log(b).Steps() {
 			_ = slices.Collect(s.Events.All())
