@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/rulebook/api/protocol"
@@ -103,11 +104,30 @@ func refuseDamage(t *testing.T, level uint32) {
 	}
 }
 
-// addSnapshots seeds a fuzzer with the parts of a snapshot at the first level, and of one at the highest.
-func addSnapshots(f *testing.F) (options Options) {
-	for _, level := range []uint32{release.First, release.Highest} {
-		var saved []byte
-		saved, options = smallSnapshot(f, level)
+// stepsSnapshot has tables, kept rows, timers, a repair, a running job and a schedule.
+func stepsSnapshot(t testing.TB) []byte {
+	l := loadAny(t, "a11")
+	m, err := New(Genesis{Voters: 1, Level: release.Highest, Module: []byte("a11")}, Options{Loader: &l})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	for _, line := range []string{"open a tick=5", "link a amount=1", "upgrade a22 keep-old", "sweep", "job bonus id=1", "upgrade b22x repair", "upgrade c22t at=9"} {
+		if w := strings.Fields(line); w[0] == "upgrade" {
+			l = loadAny(t, w[1])
+			apply(t, m, upgradeCommands(m, []byte(w[1]), w)...)
+		} else {
+			apply(t, m, commandsFor(t, m, w)...)
+		}
+	}
+	return save(t, m.Snapshot())
+}
+
+// addSnapshots seeds a fuzzer with the parts of a snapshot at the first level, and of two at the highest.
+func addSnapshots(f *testing.F) Options {
+	first, _ := smallSnapshot(f, release.First)
+	highest, options := smallSnapshot(f, release.Highest)
+	for _, saved := range [][]byte{first, highest, stepsSnapshot(f)} {
 		d := decoder{rest: saved[bytes.IndexByte(saved, '\n')+1:]}
 		for d.bytes() != nil {
 		}

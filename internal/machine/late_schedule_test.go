@@ -1,0 +1,36 @@
+package machine
+
+import (
+	"strings"
+	"testing"
+)
+
+// A restore makes the new voters ready, so it ends a schedule's wait. The version must not get the timers of a time at which calls ran the old one.
+func TestARestoreKeepsAScheduleLate(t *testing.T) {
+	for seconds, want := range map[int64]string{
+		20: "ok balance=-10 tick=60 lines=3", // calls were still held, so all five ticks cost 2
+		40: "ok balance=-5 tick=60 lines=3",
+	} {
+		g := plotGenesis(t)
+		g.Voters = 3
+		s := &showing{t: t, m: start(t, g, Options{}), lines: map[string][]string{}}
+		defer s.m.Close()
+		for _, line := range []string{"open seen tick=10", "open idle tick=10", "upgrade b11x at=10", "vote voter=1 refusal=no"} {
+			s.run(strings.Fields(line))
+		}
+		s.now = seconds * second
+		s.run(words{"look", "seen"})
+
+		s.m = restore(t, save(t, s.m.Snapshot()), Options{Loader: new(loader)})
+		defer s.m.Close()
+		if err := s.m.Refound(1); err != nil {
+			t.Fatal(err)
+		}
+		s.now = 50 * second
+		for _, key := range []string{"seen", "idle"} {
+			if got := s.run(words{"look", key}); got != want {
+				t.Errorf("restored at %d s, %s is %q, not %q", seconds, key, got, want)
+			}
+		}
+	}
+}
