@@ -102,7 +102,8 @@ type settlement struct {
 	stamp     uint32
 	changed   bool
 	jobFailed bool
-	stopped   error // a *stuckError or errCatchingUp, if steps are still outstanding
+	waits     uint16 // timers that have begun to wait
+	stopped   error  // a *stuckError or errCatchingUp, if steps are still outstanding
 }
 
 // begin begins a command, and forgets the rows that the last one wrote.
@@ -157,6 +158,7 @@ func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *set
 				return fmt.Errorf("running timer %s of %q: %w", r.Timers[t.ID].Name, key, err)
 			}
 			done.changed = true
+			done.waits += uint16(flag(t.After == 0 && e.Timer(t.ID).After != 0))
 		}
 	}
 	return nil

@@ -130,6 +130,7 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 	}
 	r.grown = r.quotaBytes() - r.size
 	r.size += r.grown
+	r.grown -= int64(r.waits) * entry.WaitBytes // or a full state would refuse calls for a timer that failed
 	tx.converted += r.grown
 	return nil
 }
@@ -227,13 +228,15 @@ func (tx *transaction) roomNeeded() int64 {
 	return tx.growth + tx.converted + tx.upgrades.withheld(tx.added > 0)
 }
 
-// fitSteps drops the results of steps if they would overdraw the quota too far. It refuses the command if its writes need those.
+// fitSteps drops the results of steps if they would overdraw the quota too far. It refuses the command if its writes need those,
+// or if they are all that it does.
 func (tx *transaction) fitSteps(room int64) {
 	if tx.converted == 0 || tx.stepsFit(room) {
 		return
 	}
 	tx.dropSteps(func(r *touched) bool { return !r.written || tx.outcome != OK })
-	if !tx.wake && tx.stepsFit(room) {
+	onlySettles := tx.wake || tx.outcome == Refused && tx.reason == protocol.CatchingUp
+	if !onlySettles && tx.stepsFit(room) {
 		return
 	}
 	*tx.execution = execution{}

@@ -30,9 +30,12 @@ const Records = 0
 // Never is the due time of an entry without timers.
 const Never = math.MaxInt64
 
+// WaitBytes is what a timer grows by while it waits for a later version.
+const WaitBytes = 5
+
 const (
-	timerBytes, waitBytes, rowBytes = 9, 5, 3
-	waits                           = 1 << 63 // in a due time
+	timerBytes, rowBytes = 9, 3
+	waits                = 1 << 63 // in a due time
 )
 
 // ErrDamaged is the error of a header that Encode could not have written.
@@ -95,11 +98,11 @@ func readTimer(b []byte) (t Timer, size int) {
 	switch {
 	case due&waits == 0:
 		return t, timerBytes
-	case len(b) < timerBytes+waitBytes:
+	case len(b) < timerBytes+WaitBytes:
 		return t, 0
 	}
 	t.After, t.Failed = binary.LittleEndian.Uint32(b[timerBytes:]), b[timerBytes+4] != 0
-	return t, timerBytes + waitBytes
+	return t, timerBytes + WaitBytes
 }
 
 // Reset empties e, and keeps its memory.
@@ -189,7 +192,7 @@ func (e *Entry) Size() int {
 	size := 1
 	for _, t := range e.Timers {
 		if size += timerBytes; t.After != 0 {
-			size += waitBytes
+			size += WaitBytes
 		}
 	}
 	for _, r := range e.Rows {
@@ -203,7 +206,7 @@ func (e *Entry) Bound() int {
 	size := e.Size()
 	for _, t := range e.Timers {
 		if t.After == 0 {
-			size += waitBytes
+			size += WaitBytes
 		}
 	}
 	return size
