@@ -22,6 +22,8 @@ type Plan struct {
 	KeepOld bool  `json:"keep_old,omitempty"`
 	// Waits is set if the activation would have to wait for the running migration.
 	Waits bool `json:"waits"`
+	// Stops names the running job, if this is a repair that lacks it.
+	Stops string `json:"stops,omitempty"`
 	// NoWayBack says why the active rules could not return, although the layout stays.
 	NoWayBack string `json:"no_way_back,omitempty"`
 	// Voids is the scheduled upgrade that could no longer happen, since it is to replace the active version.

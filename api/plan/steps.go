@@ -91,6 +91,9 @@ func (p *Plan) judgeLacks() {
 			p.warn("the next rules lack the table %q, which has a row in %s. Its rows are kept as they are, and may go stale", l.Name, p.Records.some(l.Keys))
 		}
 	}
+	if p.Stops != "" {
+		p.warn("the repair lacks the running job %q, and so stops it for good. The keys that it has yet to reach are skipped", p.Stops)
+	}
 	if p.KeepOld && !p.Records.Converts {
 		p.warn("no layout changes, so --keep-old keeps nothing")
 	}

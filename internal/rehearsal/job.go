@@ -96,6 +96,18 @@ func (j *job) repairsConversion() bool {
 	return j.request.Repair && g != nil && g.Kind == machine.Converting
 }
 
+// stoppedJob returns the name of the running job, if a repair would stop it.
+func (j *job) stoppedJob() string {
+	if g := j.catalog.Migration; !j.request.Repair || g == nil || g.Kind != machine.RunningJob {
+		return ""
+	}
+	name := j.catalog.Jobs[len(j.catalog.Jobs)-1].Name
+	if _, kept := j.next.Description().Job(name); kept {
+		return ""
+	}
+	return name
+}
+
 func (j *job) close() {
 	if j.interpreted != nil {
 		j.interpreted.Close()
@@ -115,7 +127,7 @@ func (j *job) perform() (*plan.Plan, error) {
 		p.Voids = &plan.Schedule{Name: s.Name, Label: s.Label, At: time.Unix(0, s.At).UTC()}
 	}
 	p.Sheets = compareSheets(j.active, j.next)
-	p.Repair, p.KeepOld = j.request.Repair, j.request.KeepOld
+	p.Repair, p.KeepOld, p.Stops = j.request.Repair, j.request.KeepOld, j.stoppedJob()
 	p.Index, p.Time = j.scene.Index(), time.Unix(0, j.scene.Time()).UTC()
 	fmt.Fprintln(j.digest, p.Index, j.request.Since)
 	if err := j.replay(); err != nil {

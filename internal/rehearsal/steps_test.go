@@ -34,7 +34,11 @@ func subscribers(t *testing.T, in int64, regions ...string) *ledger {
 }
 
 func (l *ledger) rehearse(t *testing.T, version string, r Request) *plan.Plan {
-	r.Module, r.Replaces = l.stageModule(plansModule(version)), l.Catalog().Active().Number
+	return l.rehearseModule(t, plansModule(version), r)
+}
+
+func (l *ledger) rehearseModule(t *testing.T, module []byte, r Request) *plan.Plan {
+	r.Module, r.Replaces = l.stageModule(module), l.Catalog().Active().Number
 	participant, since := l.participant(t)
 	r.Since = since
 	account := must(participant.Run(r))
@@ -104,6 +108,18 @@ func TestTableAndTimerMeetAVersionThatLacksThemInThePlan(t *testing.T) {
 	wantText(t, findings(p), "inconclusive",
 		`the next rules lack the table "sim", which has a row in 2 of 4 records. Its rows are kept as they are, and may go stale`,
 		`the next rules lack the timer "renew", which is set in 2 of 4 records. It waits until some version has it again`)
+}
+
+func TestThePlanWarnsOfARepairThatStopsTheJob(t *testing.T) {
+	for _, repair := range []bool{false, true} {
+		l := subscribers(t, 40*day, "north")
+		l.apply(machine.Command{Kind: machine.Job, Name: "goodwill", JobID: "1", Args: []byte{8, 10}})
+		renamed := bytes.ReplaceAll(plansModule("v1"), []byte("goodwill"), []byte("kindness"))
+		p := l.rehearseModule(t, renamed, Request{Repair: repair})
+		if strings.Contains(fmt.Sprint(p.Warnings), `the repair lacks the running job "goodwill", and so stops it`) != repair {
+			t.Errorf("with repair=%v, the plan is %s", repair, findings(p))
+		}
+	}
 }
 
 // A total adds up over the entry, so the plan tells a bonus that has moved from one that is lost.
