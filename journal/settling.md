@@ -30,10 +30,23 @@ Now the state holds only the number of the latest repair, and an outstanding tim
 **A schedule** owns the timers from its set time on, but only if no call has run since. Calls may have, if it waited for votes beyond its hold. To note that in the first such call would
 give every call a check, and would let a wake decide a version. But a hold that has ended can change only by an operator's or a voter's command, so the note is made before those.
 
+## A repair that is rolled back
+
+A conversion whose repair is rolled back has no code to trust, so its keys are refused until another repair. Timers and jobs first did the same.
+But a probation judges only calls. So a sound repair of midnight's renewal, with a fault in some method, cut off every subscriber within a second, and nobody had asked for that.
+
+| Option | For | Against |
+|---|---|---|
+| Refuse the keys | No doubtful code runs | An outage of every key, until a person acts |
+| The timers wait, as if they had failed | No doubtful code runs, and calls are served | Nobody is renewed. A job cannot wait, so it would skip each key that is in use |
+| The steps keep the repair's code | It is the rule of every other rollback, and no key can tell whether the background came first | A repair that is itself wrong goes on until the next repair, as any wrong version does |
+
+We chose the last, which also removed a flag from the state and four special cases. Conversions keep the rule of level 3.
+
 ## Smaller choices
 
 - **A timer or a list without its owner's row fails the call,** as `no_parent_row`. Dropping it would lose data silently. The check comes at the end, so the order of `Set` and `Put` does not matter.
-- **The limit of an entry counts each timer as if it waited.** Otherwise a full entry would have no room to note a failure.
+- **The limit of an entry counts each timer as if it waited.** Otherwise a full entry would have no room to note a failure. For the same reason, those five bytes may overdraw the quota.
 - **An entry with no room for its kept row is stuck.** Going on without the row would quietly break the promise of a way back. A repair without `--keep-old` is the way out.
 - **The table's sweep still only converts.** If steps delete an entry, or stop before the pass, the table leaves it and the machine stores the result as it does a call's. Rewriting a partition ahead needed no new case.
 - **A command's steps and events are one string of bytes,** which is hashed into the chain. So the feed copies it without decoding, and an attestation covers it.
