@@ -395,7 +395,7 @@ func (s *story) show(what string) {
 		}
 		s.say("%d staged", len(c.Staged))
 	case "migration":
-		usual := strings.NewReplacer("&{Kind:0 ", "{", " Tables:[0] KeepOld:false Dropped:0 Failed:0", "") // a conversion of the records alone
+		usual := strings.NewReplacer("&{Kind:0 ", "{", " AwaitsRoom:false", "", " Tables:[0] KeepOld:false Dropped:0 Failed:0", "") // a conversion of the records alone
 		s.say("%s", usual.Replace(fmt.Sprintf("%+v", c.Migration)))
 	case "usage":
 		u := s.m.Usage()
