@@ -148,7 +148,7 @@ func (p *business) tidyUp() {
 	if p.seen.Cramped {
 		p.insist(p.quota(ampleQuota))
 	}
-	if droppedRepair(p.catalog.Versions) {
+	if p.catalog.RepairNeeded {
 		p.note("repaired again")
 		p.activate(twinOf(editionOf(p.catalog.Active())), machine.Command{Repair: true})
 	}
@@ -159,18 +159,6 @@ func (p *business) tidyUp() {
 		p.steered = true
 		p.keepResuming()
 	}
-}
-
-// droppedRepair reports whether the last repair has been rolled back.
-func droppedRepair(versions []machine.Version) (dropped bool) {
-	var repair uint32
-	for _, v := range versions {
-		if v.Repair {
-			repair, dropped = v.Number, false
-		}
-		dropped = dropped || v.Restores != 0 && v.Restores < repair
-	}
-	return dropped
 }
 
 // listDecisions gives the record the versions and the jobs. They must include all that the operator was told of.

@@ -29,6 +29,8 @@ var stepMutants = []mutant{
 	{"loading-forgets-the-hints", anySteps, []edit{{"machine/table/due.go", "t.hints.move(i, entry.Never, s.timing)", ""}}},
 	{"new-version-wakes-no-retries", anySteps, []edit{{"machine/table/due.go", "t.hints.reopen(soonest)", ""}}},
 	{"failed-timer-is-woken-for-ever", anySteps, []edit{{"machine/table/due.go", "t.retries[id].Version <= after", "t.retries[id].Version < after"}}},
-	{"idle-leader-keeps-waking", anySteps, []edit{{"replica/upgrade/waker.go", "w.keys, w.behind = nil, false", "w.now, w.keys = now, [][]byte{{'0'}}\nw.order(min(pace.Rate, .2), batchGap)"}}},
+	{"idle-leader-keeps-waking", anySteps, []edit{{"replica/upgrade/waker.go", "w.keys, w.behind = nil, false",
+		"if pace.Term != 0 && now > w.nextScan+5*time.Second {\nw.nextScan = now\n" +
+			"w.Admit(order.Bundle{Commands: wire.AppendSized(nil, []byte{byte(machine.Wake), '0'}), Count: 1, Done: func([]machine.Receipt, error) {}})\n}"}}},
 	{"job-starts-again", anySteps, []edit{{"machine/jobs.go", "j.ID == c.JobID", "false"}}},
 }
