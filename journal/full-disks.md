@@ -17,7 +17,9 @@ A replica measures its disk, and `status.Disk` turns that into every threshold. 
 | The leader lowers the quotas | It needs no level, but loses the operator's numbers. And a charge often lengthens a record by a byte, so one bound would refuse charges with the new accounts |
 | A ceiling beside the quotas | It is lifted without an operator, and has a lower bound for new records than for longer ones. It needs level 4 |
 
-The leader goes by the smallest disk, since that keeps every voter alive. It passes over a minority that no refusal could save. We did not let a replica delete its only snapshot to write the next: all voters run short together, and a power cut would then lose everything.
+For new records the leader goes by the smallest disk, since that keeps every voter alive. It passes over a minority that no refusal could save. For charges it goes by the disks that the majority needs. We did not let a replica delete its only snapshot to write the next: all voters run short together, and a power cut would then lose everything.
+
+**An archive that lags.** At first a short disk dropped its log too, so that charges went on. [A review](reviews/disks.md) reversed that, since nothing can fill a gap. The replica now keeps that log, as 1.2.0 did, and calls get `disk_full` where 1.2.0 filled its disks and halted. The price is that a dead archiver can stop a cluster whose disks lack room for 4 GiB of log.
 
 **Starting.** A reserve of 32 MiB lets a start rewrite the log's end, and then shed log. It is made only once the log is that large, so small clusters pay nothing. With no room at all, the log opens for reading, behind a blown fuse, and the replica starts halted.
 
