@@ -99,3 +99,14 @@ Against one worker the times overlap. Rulebook's have not changed since the last
 We looked for a gain and took none. A profile of one replica under this traffic is flat: the sandbox takes a sixth and the front door an eighth.
 Rulebook runs every command seven times, and used 2.6 times PostgreSQL's processor time over these trials, including its setup and checks. The sweep could start faster, but its slow start protects the p99 of a full-size rewrite,
 which matters more than a second here.
+
+## The fourth round
+
+The goal was twice PostgreSQL's rate, on 1,000 connections. **We are level.** Each had one run, in turn, on a quiet machine of 32 cores, with `--measures rate --rates 285400,400000`. Rulebook's build also logged some figures ten times a second.
+
+| p99, ms | 285,400/s | 400,000/s |
+|---|--:|--:|
+| Rulebook, 1,000 connections | 194 | 2,916 |
+| PostgreSQL, gateway | 286 | It missed 247,000 commands |
+
+So only Rulebook sustained the lower rate, but PostgreSQL has done so before. We did not time the rewrite.

@@ -37,6 +37,18 @@ A voter now raises its clients' limit in proportion to their wait, up to twofold
 
 The rate misses its aim of 90%. It is lowest in the first seconds, while all seven take fresh memory.
 
+| An idle machine of 32 cores, 1,000 clients, 550,000 offered for 15 s, `--timeout 1s`; once each | Least served | Unknown | Answers a second, worst and best |
+|---|--:|--:|--:|
+| Without this rule, surges, or [the cures for stalls](the-sweeps-stalls.md) | 0.74 | 0.06% | 250,000, 262,000 |
+| With them | 0.74 | 0.11% | 244,000, 266,000 |
+
+Both meet all three aims. No voter stayed over 250 ms behind the rest, so **no run has shown the rule's gain.** It rests on the arithmetic.
+
+## The least gap still costs 15 ms
+
+In the same pair, one voter on 16 cores took 300,000 commands a second from 2,500 clients, at a p50 of 18 to 22 ms. It used 13 cores, which is over three quarters, so it asked for a least gap of about 19 ms.
+That saved only a third of the messages. We changed nothing.
+
 ## The floor of 256 unanswered commands
 
 It binds only where a command takes over a millisecond. We made `usage` run until its fuel was gone, and put seven voters on one core, which then answered 600 a second. Twenty clients offered 1,100, with a timeout of 1 s. Each row is one run, whose answers the model of course rejected.

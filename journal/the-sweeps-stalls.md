@@ -44,6 +44,18 @@ It took 2.7% of the processor time, all on the one goroutine that accepts calls.
 | Before | 22.0 | 134,000 |
 | After | 6.6 | 300 |
 
+## Together
+
+One pair of runs of `rewrite-5m.json`, cut to 38 s, had an idle machine of 32 cores. The first lacked both changes, and [the rules for surges and shares](surges-and-shares.md). Every answer was checked. There was no control.
+
+| | Windows, ms | In the worst slices: the median voter's longest sync, and any voter's longest turn of executing, ms | Price change, rewrite, s |
+|---|--:|--:|--:|
+| Before | 32, 112, 254, 203, 169, 182, 135, 87 | 30 to 166, 6 to 23 | 1.06, 17.8 |
+| After | 30, 30, 30, 48, 85, 91, 88, 34 | 32 to 59, 4 to 7 | 0.83, 16.1 |
+
+**That shows neither a gain nor the aim of 1.2 times the control.** All voters' syncs stalled together in both runs, and far longer in the first, where it began before any upgrade.
+Runs of an hour before, on another such machine, had syncs of about 10 ms. We did not find out whether its disk or a change of ours is the cause.
+
 ## Not built
 
 - **Putting off snapshots until the sweep ends** would hide the first cause, and lengthen a restart.
