@@ -46,7 +46,7 @@ With no fault, nine cost this against seven. Each is three runs of `rewrite-5m.j
 
 By the medians that is 4 ms more at p50, and 12 in the worst window. Nine share the same 32 cores, and we did not separate that from their larger quorum.
 
-**A paused heir.** An heir at another site is told early to campaign. If it stood still, it obeyed on waking, and deposed a leader that had gone on. It now ignores an order that it reads just after a stall of 200 ms.
+**A paused heir.** An heir at another site is told early to campaign. If it stood still, it obeyed on waking, and deposed a leader that had gone on. Ignoring any order that it read just after a stall of 200 ms was wrong: if the leader had stalled too, the hand-over came a second later, or never. It now holds such an order for 50 ms, and obeys unless its log has changed.
 In `paused-heir-at-another-site`, a call waited over 300 ms without that. A stall of the link, and not of the process, still costs the election.
 
 ## Excusal after silence
@@ -54,7 +54,8 @@ In `paused-heir-at-another-site`, a call waited over 300 ms without that. A stal
 Rules 12 and 13 always allowed any minority to be excused, so only the leader's policy changed. Three things were less plain than we expected:
 
 - **A new leader knows less.** After a power cut it has counted no silence, and does not know the patience until its state serves. Under the old policy it would readmit an excused site after five seconds.
-  So it keeps excused a voter that it has never heard, or not for half the patience, which allows for ticks that it missed.
+  At first it kept excused any voter that it had never heard, or not for half the patience. That also held a voter whose process had ended seconds before, and so stopped four that release 1.2.0 lets serve.
+  Now the roll marks the voters whose time ran out, and the next leader need not guess.
 - **`status` promised too early** that a power cut would be survived, as soon as one voter knew of the commit. Each voter now reports what its disk does without.
 - **One roll may excuse several.** The prototype changed one voter in each, since the model did. But release 1.2.0 readmits all at once, so the model needed that anyway, and the policy is shorter for it.
 

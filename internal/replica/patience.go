@@ -30,7 +30,7 @@ func (r *voting) followPatience() {
 
 // excusalAlarms is the leader's word that voters have been excused for their long silence.
 func (r *voting) excusalAlarms() []string {
-	lost := r.raft.LongSilent() & r.raft.Quorum().Barred()
+	lost := r.raft.Overdue()
 	if lost == 0 || !r.raft.Leads() {
 		return nil
 	}

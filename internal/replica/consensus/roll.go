@@ -22,6 +22,7 @@ type Seat struct {
 	Boot    uint64   // or 0, if the leader had heard of none
 	Doubted Position // the last roll that doubted this voter (rule 11), or zero
 	Excused bool     // rule 12
+	Overdue bool     // it is excused, and a leader's patience with it has run out. No quorum depends on this
 	Learner bool     // it does not vote: see change.go
 }
 
@@ -42,6 +43,8 @@ func (r Roll) membership() Membership {
 }
 
 func (r Roll) excused() Set { return r.those(func(s Seat) bool { return s.Excused }) }
+
+func (r Roll) overdue() Set { return r.those(func(s Seat) bool { return s.Overdue }) }
 
 func (r Roll) those(wanted func(Seat) bool) (voters Set) {
 	for _, s := range r.Seats {
@@ -68,7 +71,7 @@ func (r Roll) seat(voter int) Seat {
 // All but the first byte are varints.
 type PackedRoll string
 
-const excusedFlag, learnerFlag = 1, 2
+const excusedFlag, learnerFlag, overdueFlag = 1, 2, 4 // the last from format level 4 on
 
 // IsRoll tells a roll from a batch of commands, whose first byte is not zero.
 func IsRoll(data []byte) bool { return len(data) > 0 && data[0] == 0 }
@@ -83,6 +86,9 @@ func (r Roll) Pack() PackedRoll {
 		}
 		if s.Learner {
 			flags |= learnerFlag
+		}
+		if s.Overdue {
+			flags |= overdueFlag
 		}
 		numbers = append(numbers, uint64(s.Voter), flags, s.Boot, s.Doubted.Term, s.Doubted.Index)
 	}
@@ -108,7 +114,8 @@ func (p PackedRoll) Unpack(firstVoters int) Roll {
 	for count := min(number(), MostVoters); count > 0; count-- {
 		voter, flags := number(), number()
 		r.Seats = append(r.Seats, Seat{
-			Voter: int(voter), Excused: flags&excusedFlag != 0, Learner: flags&learnerFlag != 0, Boot: number(), Doubted: Position{number(), number()},
+			Voter: int(voter), Excused: flags&excusedFlag != 0, Overdue: flags&overdueFlag != 0, Learner: flags&learnerFlag != 0,
+			Boot: number(), Doubted: Position{number(), number()},
 		})
 	}
 	return r
