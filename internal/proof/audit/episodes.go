@@ -49,7 +49,7 @@ var episodes = map[string]func(*audit){
 	"laggard": (*audit).laggard, "outcast": (*audit).outcast, "vanish": (*audit).vanish, "figurehead": (*audit).figurehead,
 	"premature": (*audit).premature, "echo": (*audit).echo, "haste": (*audit).haste, "linchpin": (*audit).linchpin, "folders": (*audit).folders,
 	"skew": (*audit).skew, "gamble": (*audit).gamble, "quarrel": (*audit).quarrel, "squall": (*audit).squall, "fright": (*audit).fright,
-	"silence": (*audit).silence, "impatience": (*audit).impatience,
+	"silence": (*audit).silence, "impatience": (*audit).impatience, "hush": (*audit).hush,
 	"sidedoor": (*audit).sideDoor, "canopy": (*audit).canopy, "mildew": (*audit).mildew, "taint": (*audit).taint,
 	"midnight": (*audit).midnight,
 }
@@ -64,7 +64,7 @@ var demanding = map[string]func(*audit){"bucket": (*audit).bucket, "stopwatch": 
 var amongNine = map[string]func(*audit){
 	"spare": (*audit).spare, "silence": (*audit).silence, "impatience": (*audit).impatience, "tumult": (*audit).tumult,
 	"crash": (*audit).crash, "blackout": (*audit).blackout, "pause": (*audit).pause, "partition": (*audit).partition,
-	"rolling": (*audit).rolling, "stammer": (*audit).stammer, "margin": (*audit).margin,
+	"rolling": (*audit).rolling, "stammer": (*audit).stammer, "margin": (*audit).margin, "hush": (*audit).hush,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.

@@ -119,7 +119,15 @@ func (a *audit) marginOf(up []int) *status.Margin {
 }
 
 // margin takes voters away in turn, some for long enough to be excused, and then does whatever the status says is safe.
-func (a *audit) margin() {
+// The others see each voter go, so the next margin must be true at once.
+func (a *audit) margin() { a.tryMargins(a.killAloud, func(...int) {}) }
+
+// hush is margin with silent deaths. Nobody can know of one at once, so it reads the next margin only when the dead answer again.
+func (a *audit) hush() {
+	a.tryMargins(a.killInSilence, func(up ...int) { a.mustAnswer("the margin was tried", up...) })
+}
+
+func (a *audit) tryMargins(kill, settle func(...int)) {
 	for _, missing := range []int{1, 2, 3, 1 + a.random.IntN(3)} {
 		order := a.lineup()
 		up := order[missing:]
@@ -130,7 +138,8 @@ func (a *audit) margin() {
 		for _, deed := range a.random.Perm(4) {
 			a.mustServe("a majority is up")
 			if m := a.marginOf(up); m != nil {
-				a.tryMargin(m, a.shuffled(up), deed)
+				a.tryMargin(m, a.shuffled(up), deed, kill)
+				settle(up...)
 			}
 		}
 		a.start(voters...)
@@ -138,8 +147,7 @@ func (a *audit) margin() {
 	}
 }
 
-// tryMargin lets the others see each voter go, since a margin that is read at once cannot know of a silent death. spare tries those.
-func (a *audit) tryMargin(m *status.Margin, up []int, deed int) {
+func (a *audit) tryMargin(m *status.Margin, up []int, deed int, kill func(...int)) {
 	i := up[0]
 	restart, reboot := m.Restart[roster[i]], m.Reboot[roster[i]]
 	a.say("  spare %d, power cut %v; restarting %s %s, and rebooting it %s", m.Spare, m.PowerCut, roster[i], restart, reboot)
@@ -151,11 +159,11 @@ func (a *audit) tryMargin(m *status.Margin, up []int, deed int) {
 			a.mustServe("a voter restarts that may")
 		}
 	case deed == 1 && reboot != status.Stops:
-		if a.killAloud(i); reboot == status.Serves {
+		if kill(i); reboot == status.Serves {
 			a.mustServe("a machine reboots that may")
 		}
 	case deed == 2 && m.Spare > 0:
-		a.killAloud(up[:m.Spare]...)
+		kill(up[:m.Spare]...)
 		a.mustServe("the spare voters are lost")
 	case deed == 3 && m.PowerCut:
 		a.kill(up...)
