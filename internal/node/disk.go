@@ -25,7 +25,6 @@ import (
 	"example.com/rulebook/internal/node/witness"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
-	"example.com/rulebook/internal/replica/govern"
 )
 
 const snapshotStream, chosenStream = "snapshot", "chosen"
@@ -50,7 +49,6 @@ type disk struct {
 
 	progress atomic.Int64 // the pieces of all the snapshots that it has written
 	metrics  *metrics
-	advice   *govern.Advice
 }
 
 func openDisk(ctx context.Context, fs vfs.FS, cfg Config, book *cluster.Book) (*disk, error) {
@@ -159,30 +157,22 @@ func (d *disk) ReadSnapshot() (io.ReadCloser, error) { return d.Disk.ReadSnapsho
 func (d *disk) DiscardSnapshot() error               { return d.Disk.DiscardSnapshot(d.latest()) }
 
 func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state *machine.Snapshot) (err error) {
-	yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, patient{state, &d.progress, d.advice}) })
+	yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, patient{state, &d.progress}) })
 	d.metrics.noteSnapshot(err, "written", "write_failed")
 	return err
 }
 
 // patient leaves a snapshot's cores to the compiler, since an upgrade waits for the
 // slowest replica. It does not once a sweep has overtaken it, since waiting then costs memory.
-// In a surge it only crawls, and so does the sweep.
 type patient struct {
 	*machine.Snapshot
 	progress *atomic.Int64
-	advice   *govern.Advice
 }
-
-// crawl is the time between two pieces of a snapshot in a surge.
-const crawl = 20 * time.Millisecond
 
 func (p patient) Pieces() table.Pieces {
 	next := p.Snapshot.Pieces()
 	return func() (table.Piece, error) {
 		awaitBeside(func() bool { return p.Overtaken() == 0 })
-		if p.advice.Surge() {
-			time.Sleep(crawl)
-		}
 		p.progress.Add(1)
 		return next()
 	}
@@ -220,7 +210,7 @@ func (d *disk) AdoptChosen() error             { return d.Disk.AdoptChosen(d.ctx
 func (d *disk) DiscardChosen() error           { return d.Disk.DiscardChosen(d.ctx) }
 
 func (d *disk) WriteChosen(meta consensus.SnapshotMeta, state *machine.Snapshot) (err error) {
-	yielding(func() { err = d.Disk.WriteChosen(d.ctx, meta, patient{state, &d.progress, d.advice}) })
+	yielding(func() { err = d.Disk.WriteChosen(d.ctx, meta, patient{state, &d.progress}) })
 	d.metrics.noteSnapshot(err, "written", "write_failed")
 	return err
 }

@@ -87,9 +87,6 @@ func (r *voting) govern() {
 			c.Voters = append(c.Voters, govern.Voter{Vitals: p.Report.Vitals, Number: voter, Site: r.contacts.Voter(voter).Site, RoundTrips: p.Report.RoundTrips})
 		}
 	}
-	if r.keeper.Live() {
-		c.Executed = r.applier.Head().Command
-	}
 	if r.sweeping() {
 		c.Records = uint64(r.applier.Head().Usage.Records)
 	}
@@ -106,7 +103,6 @@ func (r *voting) govern() {
 	r.advice.SetLags(r.plan.Lags && r.roster.VotesHere()) // a learner may not call in the names of others
 	r.advice.SetMajorityHeardAt(r.roster.MajorityHeardAt())
 	r.advice.SetSide(r.plan.Side)
-	r.advice.SetSurge(r.plan.Surge)
 	r.noSpare = r.plan.NoSpare
 	if r.advice.Set(r.plan.Limit, elsewhere); elsewhere != nil && last.Elsewhere == nil {
 		r.Log.Info("sending clients elsewhere", "to", elsewhere)

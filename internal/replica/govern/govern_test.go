@@ -21,7 +21,6 @@ import (
 //	sweep 30000000                   so many records are being rewritten
 //	steps wait, steps keep-up        timers or a job would run faster, or not
 //	saving 300ms                     a quorum may need so long to save a batch
-//	traffic 150                      from now on, each voter executes so many commands in a tick
 //	wait 50                          ticks pass
 //	a1 plans Limit=12 Pacers=a1,a2   after one more tick, a voter's plan must hold these
 func TestScenarios(t *testing.T) {
@@ -59,8 +58,7 @@ var names = []string{"none", "a1", "a2", "a3", "b1", "b2", "c1", "c2"}
 
 type scenario struct {
 	Cluster
-	plans   map[int]Plan
-	traffic int
+	plans map[int]Plan
 }
 
 func newScenario() *scenario {
@@ -103,8 +101,6 @@ func (s *scenario) do(words []string) (faults []string) {
 		s.Leader = slices.Index(names, words[1])
 	case "steps":
 		s.StepsWait = words[1] == "wait"
-	case "traffic":
-		s.traffic = must(strconv.Atoi(words[1]))
 	case "saving":
 		s.Saving = must(time.ParseDuration(words[1]))
 	case "sweep":
@@ -126,7 +122,6 @@ func (s *scenario) do(words []string) (faults []string) {
 }
 
 func (s *scenario) tick() {
-	s.Executed += uint64(s.traffic)
 	for _, self := range s.Voters {
 		c := s.Cluster
 		c.Voters = []Voter{self}

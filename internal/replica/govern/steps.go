@@ -22,7 +22,7 @@ func (c *Cluster) stepRate(last float64, p *Plan) float64 {
 	rate := cmp.Or(last, first)
 	wait := c.usual((*Voter).wait)
 	switch {
-	case p.overload > 0 || p.Surge || wait > tooLong*gap:
+	case p.overload > 0 || wait > tooLong*gap:
 		return max(rate*(1-4*gain), fewestSteps/gap)
 	case wait > bearable*gap:
 		return max(rate*(1-gain), fewestSteps/gap)
