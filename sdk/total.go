@@ -15,7 +15,11 @@ func (t Table[T]) Total(name string, share func(row *T) int64) Part {
 func (l List[T]) Total(name string, share func(row *T) int64) Part {
 	return Table[listRow[T]]{l.part}.Total(name, func(list *listRow[T]) (sum int64) {
 		for i := range list.Rows {
-			sum += share(&list.Rows[i])
+			n := share(&list.Rows[i])
+			if (sum+n > sum) != (n > 0) {
+				panic("a list's shares of one total must add up to an int64")
+			}
+			sum += n
 		}
 		return sum
 	})

@@ -198,6 +198,9 @@ func TestSharesAddUpOverTables(t *testing.T) {
 	if result := add("record", `{"n": 9223372036854775807}`); result.Outcome != sandbox.Failed {
 		t.Errorf("an overflow left %v", sums)
 	}
+	if result := add("lines", `{"rows": [{"n": 9223372036854775807}, {"n": 9223372036854775807}]}`); result.Outcome != sandbox.Failed {
+		t.Errorf("an overflow within a list left %v", sums)
+	}
 }
 
 func TestEachTableHasItsConversion(t *testing.T) {
