@@ -123,10 +123,14 @@ func upgradeCommands(m *Machine, module []byte, w words) []Command {
 	for voter := range m.founders/2 + 1 {
 		commands = append(commands, Command{Kind: Ready, Module: hash, Voter: uint8(voter + 1)})
 	}
-	return append(commands, Command{
+	activate := Command{
 		Kind: Activate, Module: hash, Replaces: m.Catalog().Active().Number, Repair: w.has("repair"), KeepOld: w.has("keep-old"),
 		At: w.number("at") * second, Probation: protocol.Terms{Window: uint32(w.number("window"))},
-	})
+	}
+	if w.has("rises") {
+		activate.Rises = UsualRises(activate.Probation, "")
+	}
+	return append(commands, activate)
 }
 
 func encodeAll(commands []Command) (encoded [][]byte) {
