@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"cmp"
+
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/apply"
@@ -9,6 +11,8 @@ import (
 
 // This file compiles the earlier versions that may run again, so that no command waits for that.
 // They are still compiled from their time, except after a restart, a rollback or a copied snapshot.
+
+const usualMemory = 32 << 30
 
 // warmFallback compiles the rules that a rollback would bring back.
 func (c *Compiler) warmFallback() {
@@ -19,7 +23,7 @@ func (c *Compiler) warmFallback() {
 
 // warmSteps compiles the versions that outstanding steps need, and reports whether there are any.
 func (c *Compiler) warmSteps() bool {
-	versions := stepVersions(c.Applier.Head())
+	versions := c.stepVersions(c.Applier.Head())
 	for _, v := range versions {
 		c.warm(v, "cannot run earlier rules, and would halt at one of their outstanding steps")
 	}
@@ -27,12 +31,17 @@ func (c *Compiler) warmSteps() bool {
 }
 
 // stepVersions returns those before the active one whose timers, job or conversion may still run after a batch.
-func stepVersions(b *apply.Batch) (versions []*machine.Version) {
+//
+// Each takes about 100 MB, and one timer that cannot run holds on to all that follow it. So beyond one for each GiB
+// of memory, this leaves out those in the middle. A command that needs one of them waits for the compiler.
+func (c *Compiler) stepVersions(b *apply.Batch) (versions []*machine.Version) {
 	all, pass, oldest := b.Catalog.Versions, b.Catalog.Migration, b.Contents.Oldest
+	atEachEnd := uint32(max(cmp.Or(c.Memory, usualMemory)>>30/2, 1))
 	for i := range len(all) - 1 {
 		v := &all[i]
 		hasTimersLeft := oldest != 0 && v.Number >= oldest && len(v.Description.Timers) > 0
-		if hasTimersLeft || pass != nil && pass.Version == v.Number {
+		nearAnEnd := v.Number < oldest+atEachEnd || v.Number+atEachEnd >= uint32(len(all))
+		if hasTimersLeft && nearAnEnd || pass != nil && pass.Version == v.Number {
 			versions = append(versions, v)
 		}
 	}
