@@ -16,7 +16,7 @@ An independent review read the state machine's part of [settling](../settling.md
 ## What held
 
 - **Forks.** `TestNoHistoryOfStepsForks` is new. It mixes what the gate's model leaves out: repairs with steps outstanding, full quotas and disks, entries at their limit, backlogs, and schedules that lose their votes.
-  A second replica follows with other workers and partitions, converts ahead, rewinds and restarts. No history of 40 forked. After each, one repair and the background's scan left nothing outstanding.
+  A second replica follows with other workers and partitions, converts ahead, rewinds and restarts. No history of 80 forked. After each, one repair and the background's scan left nothing outstanding.
 - **Levels 1 to 3.** Release 1.2.0 recorded 24 random histories, of 44,419 commands in all, with repairs, rollbacks, probations, schedules, raises and overdrawn quotas. This code came to the same chain after every command. That check was made once, and is not kept.
 - **Snapshots.** One with tables, kept rows, a job and a schedule was cut at every byte, and changed at every byte. Its header was also cut or changed in 6,840 ways and sealed again. None panicked. It now seeds `FuzzRestore`.
 - **A late schedule across a restore** keeps its timers with the old version, and one that was still held does not (`TestARestoreKeepsAScheduleLate`).
