@@ -35,7 +35,7 @@ The price is that 10,000 scattered timers a second cost every replica about 6% o
 ## The pace
 
 The sweep's rule aims at a time by which to finish. Steps have no such deadline, since calls never see the lag. So their rule only rises while something waits and callers would not feel it, and falls otherwise.
-It begins at 5,000 a second, because one timer may take a million fuel. A refused wake puts off the next by 2 ms.
+It begins at 5,000 a second, because one timer may take a million fuel. [The review](reviews/wakes.md) changed what the pace counts, and what a refused wake puts off.
 
 These runs used the drill on a busy machine, with Lanterna's v1 and a timer that rewrites its account and emits an event. All were due at one instant, and every answer was checked.
 
