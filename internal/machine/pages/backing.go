@@ -24,11 +24,10 @@ type backing struct {
 
 func (p *Pool) lead() ID { return min(leastLead+(p.highest-p.skipped)/leadShare, mostLead) }
 
-// backAhead leaves the work to one goroutine, which takes the least from others, until half of the lead is used up.
 func (p *Pool) backAhead() {
 	b := &p.backing
 	b.next = max(b.next, p.highest+hugePage)
-	if b.backers == 0 || b.next <= p.highest+p.lead()/2 && roomBeside(b.backers) {
+	if b.backers < backersFor(b.next-p.highest, p.lead(), runtime.GOMAXPROCS(0)) {
 		b.backers++
 		p.Hold()
 		go func() {
@@ -41,8 +40,16 @@ func (p *Pool) backAhead() {
 	}
 }
 
-func roomBeside(backers int) bool {
-	return backers < mostBackers && backers*processorsPerBacker < runtime.GOMAXPROCS(0)
+// backersFor leaves the work to one goroutine, which takes the least from others, until half of the lead is used up.
+// Once all of it is, as when a snapshot is loaded, the others wait for memory anyway.
+func backersFor(ahead, lead ID, processors int) int {
+	wanted := 1
+	if ahead <= hugePage {
+		wanted = max(processors-1, 1)
+	} else if ahead <= lead/2 {
+		wanted += (processors - 1) / processorsPerBacker
+	}
+	return min(wanted, mostBackers)
 }
 
 // touch has the system back some pages, even if another goroutine has begun to write them.

@@ -30,3 +30,13 @@ func TestTouchingAPageLosesNoWriteToIt(t *testing.T) {
 		t.Errorf("after %d rounds, the pages hold %d and %d", rounds, mapped[0].label, mapped[1].label)
 	}
 }
+
+func TestBackersTakeManyProcessorsOnlyOnceOvertaken(t *testing.T) {
+	for processors, want := range map[int][3]int{1: {1, 1, 1}, 2: {1, 1, 1}, 4: {1, 1, 3}, 8: {1, 2, 4}, 32: {1, 4, 4}} {
+		for i, ahead := range []ID{mostLead, mostLead / 2, hugePage} {
+			if got := backersFor(ahead, mostLead, processors); got != want[i] {
+				t.Errorf("%d pages ahead, %d processors have %d backers, want %d", ahead, processors, got, want[i])
+			}
+		}
+	}
+}
