@@ -40,8 +40,8 @@ The small trial then gave all 20,000 accounts a wrong trail, and 19,778 wrong an
 
 ## Figures
 
-Seven voters and the drill share an idle machine of 32 cores. Each run has 5 million accounts and 60,000 calls a second, and every answer, account, step and event was right.
-The load was cut from 110 s to 90 s, which still holds all the renewals unless the leader dies. Two controls had only 60 s.
+Seven voters and the drill share a virtual machine of 32 cores. Each run has 5 million accounts and 60,000 calls a second, and every answer, account, step and event was right.
+The load was cut from 110 s to 90 s, so in two runs the last renewals came after it. Two controls had only 60 s.
 
     go run ./cmd/drill workloads/midnight.json --json      and with --no-faults, or --no-events
 
@@ -51,6 +51,16 @@ The load was cut from 110 s to 90 s, which still holds all the renewals unless t
 | Renewals, while it withheld 70 | 43.9 | 36.7 | 20.5 | 78.6 s | 2.60, 4.0 |
 | Control, 60 s | 37.2 | 29.5 | 16.4 | | 2.26, 3.1 |
 | Renewals, and the leader dies | 172.5, with a gap of 314 ms | 35.8 | 19.0 | 83.8 s | 2.65, 4.6 |
+| Control | 152.1 in its first window, and then 35.7 | 30.2 | 16.8 | | 2.32, 3.3 |
+| Renewals, while it withheld 272 | 114.7 | 41.4 | 23.6 | 94.3 s | 2.42, 4.2 |
+| Control | 31.9 | 29.6 | 16.4 | | 2.19, 3.3 |
+| Renewals, while it withheld 22 | 63.7 | 34.6 | 18.5 | 74.6 s | 2.56, 4.0 |
+
+The host withheld under 6 processor-seconds in the other runs. The two slow controls were each the first run on a new machine, and slowest in their first window.
+
+**The target of a worst window within 1.25 times the control's is not shown.** Against the quiet control on the same machine, the three runs give 1.18, 3.60 and 2.00. Their median windows give 1.24, 1.40 and 1.17.
+Other tenants disturbed all three, which may explain the slow windows, but we did not trace those. Even without them the margin is thin: 50,000 steps a second add 5 to 7 ms to the usual window.
+The next thing to try is to have steps give way sooner, with a lower `feltBusy` or `feltWait` in the governor. That would make the renewals take longer.
 
 The way back was run with 5 million accounts and three voters on 16 busy cores, with the load cut to 50 s. The wrong rewrite took 29 s and the mend 16 s, and a replica needed 5.1 GiB.
 All 3 million answers and all final accounts were right.
