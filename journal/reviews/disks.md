@@ -8,6 +8,7 @@ An independent review of [short disks and memory](../full-disks.md), [narrow lin
 |---|---|---|
 | Story `full-disk` | `KILL` became `TERM` after the story failed | The test was wrong. A story's `KILL` is a power cut, and after two among three voters the cluster waits for the third, by design. With `KILL` put back, the replica did start on its full disk, and only that wait failed. But `TERM` alone was less strict, so the story now has both, under one load |
 | The same | `! curl` became a check for 503, and a pattern lost a space | Stricter: the verb succeeds on any status, and the old pattern could match nothing |
+| The same | This review: each voter has its own fault switch. With one for both, the added power cut failed 3 runs in 26, since b1 halted first and left a1 nothing to write | Every assertion and wait is the same |
 | The audit's promise 89 | `/livez` may be 503 once the log has met an I/O error or damage | Sound. Such a voter casts no vote until it restarts. It changes a documented answer, so the changelog says so. No check of the audit's changed. The promise now counts 200 there as a breach too, which `full-disk` checks |
 | `encode_test.go`, `saving_test.go` | They follow changed signatures | As strict |
 | `feed_test.go`, `machine_test.go`, `javascript.txtar`, `python.txtar` | Cases were added | Stricter |
