@@ -39,6 +39,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Trusting a disk](trusting-a-disk.md): any three may be old or empty, and what that costs.
 - [A majority that serves](a-majority-that-serves.md): witnesses, excusal and changes of voters, from the model to the code.
 - [Histories](histories.md): what a mistaken override loses is named, kept and listed.
+- [Healing after a lost site](healing-after-a-lost-site.md): nine voters and excusal after silence, and why voters are not replaced automatically.
 - [One loop, four lanes](the-loop.md): a replica without I/O, its elections and its clock.
 - [Executing before commit](undo-log.md): an undo log, and not layers of changes.
 - [A replica in parts](replica-parts.md): packages that own their state, and a proof that nothing changed.
@@ -63,6 +64,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Finding the timers that are due](finding-due-timers.md): hints by ranges of hashes, waking each key once, and the pace.
 - [Host level 2](host-level-2.md): how a module comes to state its level, and what a row costs.
 - [Events, steps and tables, seen from outside](steps-from-outside.md): the feed at midnight, a topic of events, settled exports, and rehearsing timers.
+- [Steps under faults](steps-under-faults.md): one model checks them from the feed, in the simulator and in the audit.
+- [Midnight](midnight.md): Lanterna's v6, and five million renewals at one instant.
 
 **Rules**
 
@@ -133,6 +136,10 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The fixed cost of a batch](the-cost-of-a-batch.md): turns without hand-offs, attestations for those who wait, and why a third was out of reach.
 - [The window in which an upgrade begins](the-first-window.md): four causes of the worst window, and a faster price change.
 - [The sweep's pace](the-sweeps-pace.md): a usual pace, and why following the wait in proportion lost.
+- [The stalls in a sweep](the-sweeps-stalls.md): backing pages locked the memory map, and undo logs kept growing.
+- [Surges, and shares in an overload](surges-and-shares.md): what a burst costs, a lagging voter's clients, and stalls by chance.
+- [One gateway's limit](one-gateways-limit.md): one goroutine and one lock, and what each way in costs.
+- [Workers on shared cores](workers-on-shared-cores.md): yielding, smaller blocks, a profile-guided build, and what lost.
 - [The gains together](the-gains-together.md): a rewrite, saturation and 100 million accounts, against release 1.2.0.
 - [The lead's return](the-leads-return.md): when the lead goes back to a site, and a shorter hand-over.
 - [Catching up](catching-up.md): the newest snapshot, and a copy that races the replay.
