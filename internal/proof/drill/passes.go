@@ -21,9 +21,10 @@ import (
 
 const retryPause = 50 * time.Millisecond
 
-// leaveTimeToEnrol puts off the load's start if there is a renewal, whose time must be fixed before the accounts can be enrolled.
+// startIn sets the load's start. It puts that off if there is a renewal, whose time must be fixed before the accounts can be enrolled.
 // It leaves as long as it took to open them, which is more work, and has the renewal fall on a whole second.
-func (d *drill) leaveTimeToEnrol() {
+func (d *drill) startIn(wait time.Duration) {
+	d.start = time.Now().Add(wait)
 	if renewal, ok := d.File.Renewal(); ok {
 		d.start = d.start.Add(time.Duration(d.result.Opening) + 2*time.Second)
 		d.start = d.start.Add(-time.Duration(d.timeOf(renewal).Nanosecond()))

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/watch"
@@ -81,11 +82,12 @@ func (d *drill) submit(ctx context.Context, operator *client.Client, u workload.
 	return nil
 }
 
-// stageScheduled has the first upgrade compiled before the load's times are fixed, if it is a scheduled one.
-// It does so by scheduling it for a day later, and cancelling that.
-func (d *drill) stageScheduled(ctx context.Context) error {
+// fixStart chooses when the load starts, and submits the first upgrade if that is a scheduled one.
+func (d *drill) fixStart(ctx context.Context) error {
+	wait := countdown + time.Duration(d.File.Clients)*time.Millisecond
 	upgrades := d.File.Upgrades()
 	if len(upgrades) == 0 || !upgrades[0].Scheduled {
+		d.startIn(wait)
 		return nil
 	}
 	operator, err := client.New(d.operator)
@@ -93,10 +95,22 @@ func (d *drill) stageScheduled(ctx context.Context) error {
 		return err
 	}
 	defer operator.Close()
+	// This has the module compiled before any time counts.
 	if err := d.scheduleAt(ctx, operator, upgrades[0], time.Now().Add(24*time.Hour)); err != nil {
 		return err
 	}
-	return operator.CancelSchedule(ctx)
+	if err := operator.CancelSchedule(ctx); err != nil {
+		return err
+	}
+	for { // A schedule that comes too late changes nothing.
+		began := time.Now()
+		d.startIn(wait)
+		err := d.scheduleAt(ctx, operator, upgrades[0], d.timeOf(upgrades[0].Event))
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != protocol.TimePassed {
+			return err
+		}
+		wait = 2 * max(wait, time.Since(began))
+	}
 }
 
 func (d *drill) scheduleAt(ctx context.Context, operator *client.Client, u workload.Upgrade, at time.Time) error {
@@ -106,8 +120,10 @@ func (d *drill) scheduleAt(ctx context.Context, operator *client.Client, u workl
 
 // schedule leaves it to the cluster to upgrade at the event's time, and returns once it has.
 func (d *drill) schedule(ctx context.Context, operator *client.Client, u workload.Upgrade, result *report.Upgrade) error {
-	if err := d.scheduleAt(ctx, operator, u, d.timeOf(u.Event)); err != nil {
-		return err
+	if u.Replaces > 1 { // fixStart has submitted the first.
+		if err := d.scheduleAt(ctx, operator, u, d.timeOf(u.Event)); err != nil {
+			return err
+		}
 	}
 	result.Submitted = report.Seconds(u.At.Duration())
 	if _, err := d.watch.Await(ctx, func(v watch.View) bool { return v.Version() > u.Replaces }); err != nil {

@@ -56,7 +56,9 @@ func TestTheFeedIsWhatTheClientsWereTold(t *testing.T) {
 	}
 }
 
+// This and the next have three voters each, and no bound on any time, so they run side by side.
 func TestEveryAccountRenewsOnceAtMidnightsPrice(t *testing.T) {
+	t.Parallel()
 	file := drilltest.Read(t, "testdata/midnight.json")
 	result, err := drill.Run(t.Context(), drill.Options{File: file, Voters: 3, Progress: t.Output()})
 	drilltest.MustPass(t, file, result, err)
@@ -68,6 +70,7 @@ func TestEveryAccountRenewsOnceAtMidnightsPrice(t *testing.T) {
 }
 
 func TestAThirdVersionMendsAWrongRewrite(t *testing.T) {
+	t.Parallel()
 	file := drilltest.Read(t, "testdata/way-back.json")
 	result, err := drill.Run(t.Context(), drill.Options{File: file, Voters: 3, Progress: t.Output()})
 	drilltest.MustPass(t, file, result, err)
