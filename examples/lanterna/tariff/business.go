@@ -41,6 +41,7 @@ type office struct {
 	accounts sdk.Table[layout3]
 	plans    sdk.Table[plan]
 	sims     sdk.Table[sim]
+	notices  sdk.Table[noticed]
 
 	renewal, dormancy, forgetting                 sdk.Timer
 	renewed, missed, lowBalance, expired, donated sdk.Event[Notice]
@@ -52,6 +53,7 @@ func newOffice(t *Tariff) *office {
 		accounts:   sdk.Records[layout3](),
 		plans:      sdk.NewTable[plan]("plan", 1),
 		sims:       sdk.NewTable[sim]("sim", 1),
+		notices:    sdk.NewTable[noticed]("notice", 1),
 		renewed:    sdk.NewEvent[Notice]("renewed"),
 		missed:     sdk.NewEvent[Notice]("renewal_missed"),
 		lowBalance: sdk.NewEvent[Notice]("low_balance"),
@@ -76,7 +78,7 @@ func (b Business) Register() {
 	)
 	rules.Parts = []sdk.Part{
 		o.renewal.Runs(o.renew), o.dormancy.Runs(o.expire), o.forgetting.Runs(o.sims.Delete),
-		o.renewed, o.missed, o.lowBalance, o.expired, o.donated,
+		o.notices, o.renewed, o.missed, o.lowBalance, o.expired, o.donated,
 		sdk.Job(o.accounts, "goodwill", "Credits every account whose postcode starts so.", o.goodwill),
 		sdk.Job(o.accounts, "notice", "Gives accounts with no top-up for so many days so many seconds to be used, or lose their credit.", o.giveNotice),
 	}

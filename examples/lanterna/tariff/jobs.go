@@ -14,6 +14,9 @@ type Goodwill struct {
 // A Warning says how long the accounts with no top-up for so many days may go on lying unused.
 type Warning struct{ Days, Seconds uint32 }
 
+// noticed is the last top-up that an account had when it was given notice.
+type noticed struct{ ToppedUpAt int64 }
+
 func (o *office) goodwill(e sdk.Entry, g Goodwill) {
 	record, a := o.accountIn(e)
 	area := record.Postcode[:min(len(record.Postcode), len(g.Postcode))]
@@ -36,5 +39,6 @@ func (o *office) giveNotice(e sdk.Entry, w Warning) {
 	ends := nanoseconds(a.now + min(max(int64(w.Seconds), shortestNotice), year))
 	if due := o.dormancy.Due(e); due == 0 || ends < due {
 		o.dormancy.Set(e, ends)
+		o.notices.Put(e, &noticed{a.ToppedUpAt})
 	}
 }

@@ -108,8 +108,15 @@ func (o *office) renew(e sdk.Entry) {
 }
 
 func (o *office) expire(e sdk.Entry) {
-	o.plans.Delete(e)
 	record, a := o.accountIn(e)
+	known, _ := o.notices.Get(e)
+	// A top-up during a rollback to v5 could not put off the timer.
+	if ends := midnight(a.ToppedUpAt + year); ends > a.now && a.ToppedUpAt != known.ToppedUpAt {
+		o.dormancy.Set(e, nanoseconds(ends))
+		return
+	}
+	o.notices.Delete(e)
+	o.plans.Delete(e)
 	a.tidy()
 	if lost := a.pay(a.available() * a.micro); lost > 0 {
 		o.expired.Emit(e, &Notice{Amount: lost, Balance: a.balance()})

@@ -9,6 +9,7 @@ const retiredLasts = hour
 // A sim is the row under an IMSI.
 type sim struct {
 	Account string
+	Since   int64 // when it became that account's
 	Retired bool
 }
 
@@ -52,20 +53,23 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	if err != nil {
 		return Swapped{}, err
 	}
+	since := a.now
 	switch s, err := o.findSIM(tx.View, args.IMSI); {
 	case err == errBadIMSI:
 		return Swapped{}, err
 	case err == nil && s.Account != args.Account:
 		return Swapped{}, errIMSITaken
+	case err == nil:
+		since = s.Since
 	}
 	previous := a.IMSI
 	a.IMSI = args.IMSI
 	tx.Put(args.Account, record)
 	if s, err := o.findSIM(tx.View, previous); err == nil && s.Account == args.Account {
-		o.sims.Put(tx.At(previous), &sim{Account: args.Account, Retired: true})
+		o.sims.Put(tx.At(previous), &sim{Account: args.Account, Since: s.Since, Retired: true})
 		o.forgetting.Set(tx.At(previous), nanoseconds(a.now+retiredLasts))
 	}
-	o.sims.Put(tx.At(args.IMSI), &sim{Account: args.Account})
+	o.sims.Put(tx.At(args.IMSI), &sim{Account: args.Account, Since: since})
 	o.forgetting.Set(tx.At(args.IMSI), 0)
 	return Swapped{previous}, nil
 }
@@ -90,6 +94,9 @@ func (o *office) resolve(view view, r *CreditRequest) error {
 	s, err := o.findSIM(view, r.Account[len(IMSIPrefix):])
 	reports := r.Kind == "update" || r.Kind == "termination"
 	if err != nil || s.Retired && !reports {
+		return errUnknownAccount
+	}
+	if 0 < r.Made && int64(r.Made) < s.Since { // It may be an earlier holder's.
 		return errUnknownAccount
 	}
 	if s.Retired {

@@ -96,7 +96,7 @@ func (w *twin) anyCall() model.Args {
 		&model.LookupArgs{IMSI: imsi},
 		&model.CreditControlArgs{
 			Account: oneOf(w, name(), "imsi:"+imsi, "imsi:"+imsi), Kind: oneOf(w, "initial", "update", "termination", "event"),
-			Session: w.random.Uint64N(50), Number: w.random.Uint32N(9), Zone: "world", Services: use, Made: w.book.Now().Unix(), Kept: 300,
+			Session: w.random.Uint64N(50), Number: w.random.Uint32N(9), Zone: "world", Services: use, Made: w.book.Now().Unix() - oneOf[int64](w, 0, 0, 0, 1, 4000), Kept: 300,
 		},
 	)
 }
