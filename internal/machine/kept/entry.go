@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"example.com/rulebook/internal/machine/pages"
 	"example.com/rulebook/internal/machine/table"
 )
@@ -63,14 +65,15 @@ type Entry struct {
 	class  Class
 }
 
-// Prepare makes the entry for a receipt, whose Until comes from the function of that name. The entry's
-// bytes are those that hold returns a copy of. Any goroutine may call it, with a scratch of its own.
-func (s *Set) Prepare(r *Receipt, c Class, scratch *[]byte, hold func([]byte) []byte) Entry {
+// Prepare sets e to the entry for a receipt, whose Until comes from the function of that name. The entry's
+// bytes go in the room that take returns. Any goroutine may call it, with a scratch of its own.
+func (s *Set) Prepare(e *Entry, r *Receipt, c Class, scratch *[]byte, take func(int) []byte) {
 	fields := appendFields((*scratch)[:0], r)
-	*scratch = appendStored(fields, fields)
+	*scratch = fields
+	e.stored = appendStored(take(padded(protowire.SizeBytes(len(fields)))), fields)
+	e.hash, e.shard = s.place(r.ID[:])
 	t := tallyOf(fields, r.Until, c, s.seed)
-	hash, shard := s.place(fields)
-	return Entry{hold((*scratch)[len(fields):]), t.sum, r.Until, uint32(t.bytes), hash, shard, c}
+	e.sum, e.bytes, e.until, e.class = t.sum, uint32(t.bytes), r.Until, c
 }
 
 // Bytes returns the entry as it is stored.

@@ -47,7 +47,8 @@ func sideBySide(parts int, do func(part int)) {
 }
 
 func keepIn(s *Set, r *Receipt, c Class, u *Undo) {
-	e := s.Prepare(r, c, &s.scratch, func(b []byte) []byte { return b })
+	var e Entry
+	s.Prepare(&e, r, c, &s.scratch, func(n int) []byte { return make([]byte, 0, n) })
 	s.Keep(&e, u)
 }
 

@@ -29,7 +29,8 @@ func (s *Set) addShare(b *bucket, owner [OwnerBytes]byte, bytes uint64) {
 	} else if b.streak.owner != owner {
 		s.endStreak(b)
 	}
-	b.streak = streak{owner, b.streak.bytes + bytes}
+	b.streak.owner = owner
+	b.streak.bytes += bytes
 }
 
 func (s *Set) endStreak(b *bucket) {

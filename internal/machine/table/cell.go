@@ -86,12 +86,20 @@ func peek(pool *pages.Pool, s pages.Slot) (room int, header body) {
 // read returns a slot's body, in place or in *scratch.
 func read(pool *pages.Pool, s pages.Slot, scratch *[]byte) body {
 	cell := pool.Peek(cellOf(s))
+	if b := inPlace(cell); b != nil {
+		return b
+	}
+	*scratch = (*head)(cell).appendBody((*scratch)[:0], pool, cellOf(s))
+	return *scratch
+}
+
+// inPlace returns the body of a cell, given its bytes to the end of their page, or nil if it is not in one piece.
+func inPlace(cell []byte) body {
 	h := (*head)(cell)
 	if end := cellHeader + h.header().size(); !h.continued() && end <= len(cell) {
 		return cell[cellHeader:end:end]
 	}
-	*scratch = h.appendBody((*scratch)[:0], pool, cellOf(s))
-	return *scratch
+	return nil
 }
 
 // appendStored appends a slot's body. It reports false, and appends nothing, if a damaged length would lead off the chain.
@@ -136,7 +144,7 @@ func hasKey(pool *pages.Pool, s pages.Slot, key []byte, scratch *[]byte) bool {
 func makeCell(buf []byte, r Record) ([]byte, body) {
 	length := bodyHeader + len(r.Key) + len(r.Value)
 	size := cellSize(length)
-	cell := appendBody(binary.LittleEndian.AppendUint16(slices.Grow(buf[:0], size), uint16(size/unit)), r)
+	cell := appendBody(binary.LittleEndian.AppendUint16(slices.Grow(buf[:0], size), uint16(size/unit)), r.Key, r.Value, r.Layout)
 	return cell[:size], cell[cellHeader:]
 }
 

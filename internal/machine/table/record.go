@@ -14,8 +14,8 @@ type Record struct {
 	Layout     uint32
 }
 
-func (r *Record) check() {
-	if len(r.Key) == 0 || len(r.Key) > MaxKey || len(r.Value) > MaxValue {
+func checkBounds(key, value []byte) {
+	if len(key) == 0 || len(key) > MaxKey || len(value) > MaxValue {
 		panic("table: a key or value is out of bounds")
 	}
 }
@@ -26,10 +26,9 @@ type body []byte
 
 const bodyHeader = 8
 
-func appendBody(dst []byte, r Record) []byte {
-	dst = binary.LittleEndian.AppendUint32(dst, r.Layout)
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(r.Key)|len(r.Value)<<8))
-	return append(append(dst, r.Key...), r.Value...)
+func appendBody(dst, key, value []byte, layout uint32) []byte {
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(layout)|uint64(len(key)|len(value)<<8)<<32)
+	return append(append(dst, key...), value...)
 }
 
 // These need only the header.

@@ -45,7 +45,7 @@ func (m model) check(t rapid.TB, table *Table) {
 		if got, ok := table.Get(r.Key); !ok || !same(got, r) {
 			t.Fatalf("Get(%q) = %d bytes, %v; want %d bytes", r.Key, len(got.Value), ok, len(r.Value))
 		}
-		sum, size = sum.Plus(Hash(appendBody(nil, r), seed)), size+uint64(len(r.Key)+len(r.Value))
+		sum, size = sum.Plus(Hash(appendBody(nil, r.Key, r.Value, r.Layout), seed)), size+uint64(len(r.Key)+len(r.Value))
 		layouts[r.Layout]++
 	}
 	if table.Sum() != sum || table.Len() != uint64(len(m)) || table.Bytes() != size {
