@@ -40,10 +40,11 @@ func (d *Directory) WillFind(hash uint32) {
 	hintRead(unsafe.Pointer(&d.ids[uint64(hash)>>(32-d.depth)]), 1)
 }
 
-// WillSearch hints that an index will soon be searched for a hash.
+// WillSearch hints that an index will soon be searched for a hash. It names the header too.
 func WillSearch(x *Index, hash uint32) {
 	// Taking a field's address would check x for nil, by a load that waits for memory.
 	const usualSearch = 5 * 8
+	hintRead(unsafe.Pointer(x), 1)
 	hintRead(unsafe.Add(unsafe.Pointer(x), int(unsafe.Offsetof(x.Slots))+8*Home(hash)), usualSearch)
 }
 

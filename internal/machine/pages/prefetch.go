@@ -30,16 +30,6 @@ func (p *Prefetcher) Add(b []byte) {
 // BytesOf returns the memory of a value, to be added.
 func BytesOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
 
-// AddSearch adds an index's header, and the start of the search for a hash.
-func (p *Prefetcher) AddSearch(x *Index, hash uint32) {
-	// Taking a field's address would check x for nil, by a load that waits for memory.
-	start, home := unsafe.Pointer(x), Home(hash)
-	slot := func(pos int) *byte { return (*byte)(unsafe.Add(start, int(unsafe.Offsetof(x.Slots))+8*pos)) }
-	p.add((*byte)(start))
-	p.add(slot(home))
-	p.add(slot(min(home+4, slots-1)))
-}
-
 func (p *Prefetcher) add(b *byte) {
 	if p.n == len(p.bytes) {
 		p.Fetch()
