@@ -101,10 +101,8 @@ func (f *fallback) close() {
 // stackTop returns where the stack of a program with a lean form begins.
 func (p *Program) stackTop() uint64 { return min(low(p.image.globals[0]), uint64(len(p.image.memory))) }
 
-// enterLean is enter for the lean form. The arguments are in in.stack.
-func (in *Instance) enterLean(e entry, arguments int) {
-	in.stack[arguments] = uint64(in.guest.Fuel)
-	err := in.lean.gate(e).CallWithStack(in.ctx, in.stack[:])
+// leaveLean takes over from a gate of the lean form, which returned err. It does not return if the call has to be repeated.
+func (in *Instance) leaveLean(err error) {
 	in.memory.zones |= in.lean.zones.Get()
 	in.memory.mark(low(in.lean.deepest.Get()), in.program.stackTop())
 	switch fuel := int64(in.stack[1]); {
@@ -113,6 +111,7 @@ func (in *Instance) enterLean(e entry, arguments int) {
 		in.classify(err)
 	case err != nil, fuel < meter.Quit:
 		in.repeating = true
+		panic(errStopped)
 	default:
 		in.guest.Fuel = fuel
 	}

@@ -63,8 +63,7 @@ const (
 )
 
 func (in *Instance) enterStep(kind uint64, position int, input uint64) uint64 {
-	from := in.guest.Next
 	keyAt, err := in.codec().Write(in.stepKey)
-	in.settle(from, err)
+	in.settle(err)
 	return in.enter(stepEntry, kind, uint64(position), uint64(keyAt), uint64(len(in.stepKey)), input, uint64(in.scope.now))
 }

@@ -11,7 +11,10 @@ func (g *Guest) Pack(dst []byte, t *Type, at uint64) ([]byte, error) {
 	p := packer{Guest: g, out: dst[:cap(dst)], front: uint32(len(dst)), needed: len(dst) + reach}
 	g.runs = g.runs[:0]
 	start, fuel := len(dst), g.Fuel
-	if err := p.valuesAt(t.shape, at, 1); err != nil {
+	if err := p.admit(t.shape, at, 1); err != nil {
+		return nil, err
+	}
+	if err := p.values(t.shape, uint32(at), 1); err != nil {
 		return nil, err
 	}
 	dst = append(p.out[:p.front], g.Memory[p.last.from:p.last.to]...)
@@ -40,18 +43,12 @@ type packer struct {
 // A run is text that lies in one piece of the guest's memory. Strings that are still where Unpack left them make a single one.
 type run struct{ from, to uint64 }
 
-// valuesAt pays for count values at an address that the guest chose, and packs them.
-func (p *packer) valuesAt(s *shape, at, count uint64) error {
+// admit checks count values at an address that the guest chose, and pays for them.
+func (p *packer) admit(s *shape, at, count uint64) error {
 	if !p.holds(at, count, uint32(s.size)) {
 		return ErrBadPointer
 	}
-	if err := p.pay(int64(count) * s.values * fuelPerValue); err != nil {
-		return err
-	}
-	if p.recalls(s, int(count)) {
-		return p.recallValues(s, uint32(at), int(count))
-	}
-	return p.values(s, uint32(at), int(count))
+	return p.pay(int64(count) * s.values * fuelPerValue)
 }
 
 // open makes room for count values, and sets their first part aside. It returns where that begins.
@@ -127,39 +124,28 @@ func putVarint(out []byte, at uint32, u uint64) uint32 {
 // text packs the sizes of some strings or bytes, and notes where their text lies.
 func (p *packer) text(offsets []uint32, at uint32) error {
 	var sum uint64
-	for {
-		before := p.last.from
-		offsets = offsets[p.adjoining(offsets, at):]
-		if sum += before - p.last.from; len(offsets) == 0 {
-			break
+	for _, offset := range offsets {
+		header := bytesAt(p.Memory, at+offset, 16)
+		from, size := le.Uint64(header), le.Uint64(header[8:])
+		if size > 0 && !p.last.follows(from, size) {
+			if !p.holds(from, size, 1) {
+				return ErrBadPointer
+			}
+			if p.last.from != p.last.to {
+				p.runs = append(p.runs, p.last)
+			}
+			p.last = run{from + size, from + size}
 		}
-		from, size := get64(p.Memory, at+offsets[0]), get64(p.Memory, at+offsets[0]+8)
-		if !p.holds(from, size, 1) {
-			return ErrBadPointer
-		}
-		if p.last.from != p.last.to {
-			p.runs = append(p.runs, p.last)
-		}
-		p.last = run{from + size, from + size}
+		p.last.from -= size
+		p.front = putVarint(p.out, p.front, size)
+		sum += size
 	}
 	p.textFuel += int64(sum / bytesPerFuel)
 	return p.pay(int64(sum / bytesPerFuel))
 }
 
-// adjoining packs strings for as long as each is empty, or ends where the last run begins.
-func (p *packer) adjoining(offsets []uint32, at uint32) (done int) {
-	memory, out, front, begins := whole(p.Memory), p.out, p.front, p.last.from
-	for ; done < len(offsets); done++ {
-		header := bytesAt(memory, at+offsets[done], 16)
-		size := le.Uint64(header[8:])
-		if size > 0 && (size > begins || le.Uint64(header) != begins-size) {
-			break
-		}
-		front, begins = putVarint(out, front, size), begins-size
-	}
-	p.front, p.last.from = front, begins
-	return done
-}
+// follows reports whether the run begins where some text ends.
+func (r run) follows(from, size uint64) bool { return size <= r.from && from == r.from-size }
 
 // simpleOthers packs fields of the value at an address, for as long as they are numbers of 4 bytes or empty slices.
 func (p *packer) simpleOthers(others []other, at uint32) (done int) {
@@ -183,10 +169,16 @@ func (p *packer) other(o *other, at uint32) error {
 	case Array:
 		return p.values(o.elem, at, o.length)
 	case Slice:
-		count := get64(p.Memory, at+8)
+		first, count := get64(p.Memory, at), get64(p.Memory, at+8)
 		p.front = putVarint(p.out, p.front, count)
 		p.lists += aligned(count * uint64(o.elemSize))
-		return p.valuesAt(o.elem, get64(p.Memory, at), count)
+		if err := p.admit(o.elem, first, count); err != nil {
+			return err
+		}
+		if p.recalls(o.elem, int(count)) {
+			return p.recallValues(o.elem, uint32(first), int(count))
+		}
+		return p.values(o.elem, uint32(first), int(count))
 	case Bytes:
 		p.lists += aligned(get64(p.Memory, at+8))
 		return p.text([]uint32{0}, at)
