@@ -13,8 +13,8 @@ type tape struct {
 
 // A taped request is a read, with its answer and where that lies in the tape, or else a write.
 type taped struct {
-	value []byte
-	found bool
+	from, to int
+	found    bool
 }
 
 // A reading is a row, or the bytes of a timer's time. It is small enough for registers, and every call passes one around.
@@ -36,11 +36,12 @@ func (t *tape) replayed() (_ reading, ok bool) {
 	}
 	r := t.replay[0]
 	t.replay = t.replay[1:]
-	return reading{r.value, r.found}, true
+	return reading{t.values[r.from:r.to], r.found}, true
 }
 
 func (t *tape) note(r reading) {
-	t.requests = append(t.requests, taped(r))
+	t.requests = append(t.requests, taped{len(t.values), len(t.values) + len(r.value), r.found})
+	t.values = append(t.values, r.value...)
 }
 
 // written reports whether the records have had the next write already.

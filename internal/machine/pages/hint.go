@@ -40,7 +40,7 @@ func (d *Directory) WillFind(hash uint32) {
 	hintRead(unsafe.Pointer(&d.ids[uint64(hash)>>(32-d.depth)]), 1)
 }
 
-// WillSearch hints that an index will soon be searched for a hash.
+// WillSearch hints that an index will soon be searched for a hash. It names the header too.
 func WillSearch(x *Index, hash uint32) {
 	// Taking a field's address would check x for nil, by a load that waits for memory.
 	const usualSearch = 5 * 8
@@ -53,17 +53,4 @@ func WillChange(x *Index, hash uint32) {
 	const usualSearch = 8 * 8
 	hintWrite(unsafe.Pointer(x), 1)
 	hintWrite(unsafe.Add(unsafe.Pointer(x), int(unsafe.Offsetof(x.Slots))+8*Home(hash)), usualSearch)
-}
-
-// WillAppend hints that about n bytes will soon be appended to a chain, with pages from a stock.
-func (p *Pool) WillAppend(s *Stock, c *Chain, n int) {
-	inLast := min(n, int(c.room))
-	if inLast > 0 {
-		WillWrite(p.data(c.Pages.last)[Size-c.room:][:inLast])
-	}
-	if n > inLast && s.pages.count > 0 {
-		next := BytesOf(p.page(s.pages.first))
-		WillWrite(next[:min(n-inLast, Size)])
-		WillWrite(next[Size:])
-	}
 }
