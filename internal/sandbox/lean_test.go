@@ -77,6 +77,21 @@ func TestACallThatQuitsShowsItsRecordsEachStepOnce(t *testing.T) {
 	}
 }
 
+// The guest's own writes have the arena around them reset. Most of a long list lies beyond that.
+func TestWhatOnlyTheCodecWroteIsReset(t *testing.T) {
+	in := startInstance(t, unruly(t), Options{})
+	record := in.program.description.Record
+	wire := must(record.Marshal(nil, struct{ Numbers []uint64 }{slices.Repeat([]uint64{7}, 1000)}))(t)
+	records := &shelf{records: map[string][]byte{"tally": must(record.Stored(wire))(t)}}
+	for deed, quits := range map[string]bool{"nan": false, "rescue": true} {
+		r := newRequest(t, in, "tally", `{"do": %q}`, deed)
+		if result := must(in.Call(r.method, nil, r.args, noon, records))(t); result.Outcome != OK || in.repeating != quits {
+			t.Fatalf("%s ended as %v, and the lean form quit: %v", deed, result.Outcome, in.repeating)
+		}
+		checkReset(t, in, deed)
+	}
+}
+
 func TestTheWholeFormIsReplacedUnderRunningCalls(t *testing.T) {
 	var compiling, calling sync.WaitGroup
 	var compiled atomic.Bool
