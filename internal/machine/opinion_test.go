@@ -31,15 +31,15 @@ func TestSecondOpinionsAmidStepsLeaveNoTrace(t *testing.T) {
 		asking.after = append(asking.after, observe(asking.m))
 	}
 	for i := range 60 {
-		play(fmt.Sprintf("open %s tick=%d", plotKey(i), 130+i), "pay "+plotKey(i))
+		play(fmt.Sprintf("open %s once=%d", plotKey(i), 130+i), "pay "+plotKey(i))
 	}
-	play("upgrade b11s window=1000 rises") // which has other positions for its tables
+	play("upgrade b11t window=1000 rises") // which has another position for its timer
 	play("job bonus id=1 amount=3")
 	pay := func() string {
 		return fmt.Sprintf("pay %s other=%s amount=7 note=%s", asking.key(), asking.key(), oneOf(asking.Rand, "", "decline", "decline"))
 	}
 	for range 60 {
-		play(pay(), pay(), "wake "+asking.key(), pay(), pay())
+		play(pay(), pay(), "wake "+asking.key(), pay(), fmt.Sprint("arm ", asking.key(), " once=", asking.now/second+9), pay())
 	}
 	position, _ := asking.m.Catalog().Active().Description.Method("pay")
 	if trial := asking.m.methods.trials[position]; trial.Inquiry.After == 0 {
