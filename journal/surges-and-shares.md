@@ -5,10 +5,10 @@
 We logged a burst from 15,000 to 150,000 commands a second in slices of 25 and 50 ms. Seven voters and their 1,500 clients then want all 32 cores. Nothing queues at the leader: batches wait 20 to 60 ms to be executed, and the clients themselves run 20 ms late.
 Meanwhile two voters wrote snapshots, on a core and a half. A sweep takes five, and needed 300 ms to halve its pace, since that follows reports and averages.
 
-Every voter executes the same commands, so each can see a *surge* for itself, within a tick: twice the traffic of the last two seconds, and at least 10,000 a second more.
-The sweep then drops to its slowest, timers and jobs slow down, snapshots crawl, and batches grow. Surges may take only a quarter of the time, or a client that sends in spikes would starve all that for good.
+**We built a rule for that (947c682d), and removed it (046536d9).** Every voter executes the same commands, so each could see a *surge* for itself, within a tick: twice the traffic of the last two seconds, and at least 10,000 a second more.
+The sweep then dropped to its slowest, timers and jobs slowed down, snapshots crawled, and batches grew. Surges could take only a quarter of the time, so that spikes would not starve all that for good.
 
-**Its gain is not established.** We have one pair of runs of `bursts.json`, cut to 33 s. The host kept our cores waiting for 151 s in the first, and 326 s in the second.
+**Its gain was not established.** We have one pair of runs of `bursts.json`, cut to 33 s. The host kept our cores waiting for 151 s in the first, and 326 s in the second.
 
 | Write p99 of the windows with bursts, ms | Before the sweep | In it |
 |---|--:|--:|
@@ -16,6 +16,15 @@ The sweep then drops to its slowest, timers and jobs slow down, snapshots crawl,
 | With it | 261, 134, 269 | 188, 221 |
 
 With it the sweep made no burst worse, but the other windows were worse, by the host's doing or the rule's. The aim of 70 ms is missed. Neither run had an election.
+
+**And it starved timers and jobs after all.** Their pace falls four times as fast as it rises, so a quarter of the time was enough. These are the governor's mean plans over five minutes, for a cluster in which nothing waits.
+
+| Traffic | Steps a second | Records swept a second |
+|---|--:|--:|
+| An even 20,000 a second | 49,400 | 597,000 |
+| 2,000 commands every 200 ms | 630 | 449,000 |
+| 5,000 every 500 ms | 690 | 452,000 |
+| 10,000 every second | 34,200 | 507,000 |
 
 **`transfers-5m.json` asks for all that this machine has.** Two runs had windows of 31 to 33 ms at 50,000 a second, and 51 to 71 at 100,000. Once v3 was active they had 175 and 247. At 150,000 they had 510 to 820, with the sweep at its slowest, and no election.
 A profile is flat. Each of 2,500 clients sends a command every 17 to 25 ms, so the longest gap between messages gathers next to nothing.
@@ -42,7 +51,15 @@ The rate misses its aim of 90%. It is lowest in the first seconds, while all sev
 | Without this rule, surges, or [the cures for stalls](the-sweeps-stalls.md) | 0.74 | 0.06% | 250,000, 262,000 |
 | With them | 0.74 | 0.11% | 244,000, 266,000 |
 
-Both meet all three aims. No voter stayed over 250 ms behind the rest, so **no run has shown the rule's gain.** It rests on the arithmetic.
+Both meet all three aims. No voter stayed over 250 ms behind the rest, so **no run on real processes has shown the rule's gain.**
+
+A scenario does: `TestALaggingVotersClientsGetTheirShareAndStarveNothing`. Seven real governors steer modelled clients, who offer twice the capacity, while two voters stay behind. All answers together, and the paces of the sweep and of steps, are as with no lag.
+The lag is given, so the scenario cannot tell whether more answers would lengthen it.
+
+| Their clients' share of the mean, at a lag of | 200 ms | 500 ms | 900 ms |
+|---|--:|--:|--:|
+| Without the rule | 0.78 | 0.50 | 0.33 |
+| **With it** | 1.11 | 0.95 | 0.65 |
 
 ## The least gap still costs 15 ms
 
@@ -82,6 +99,7 @@ A leader handed over if it stalled 2.5 times a second, and four times as often a
 | 1, 1 | 10 | 0 |
 | 2, 1.2 | 81 | 2 |
 | 5, 0 | 596 | 596 |
+| 5, 1 | 563 | 315 |
 | 10, 1 | 600 | 598 |
 
-These are from `TestChanceSeldomMovesTheLeadButAHabitDoes`. A longer memory would have done too, but would answer a real fault later.
+These are from the model in `TestChanceSeldomMovesTheLeadButAHabitDoes`. A longer memory would have done too, but would answer a real fault later.

@@ -32,7 +32,17 @@ A third pair met memory that the host had backed already, and had 6 ms against 0
 | Before | 15.0, 15.1, 16.1 | 43, 46, 121 |
 | After | 14.3, 11.6, 12.8 | 32, 22, 36 |
 
-**The cost.** A goroutine in a page fault keeps its Go processor, and a collection must wait for it. So there is now one backer for every four cores. We did not measure one core, or the loading of a large snapshot.
+**The cost.** A goroutine in a page fault keeps its Go processor, and a collection must wait for it. So there is now one backer for every four cores.
+That alone slowed the loading of a snapshot, which does outrun them. Once they are overtaken, there may be four, but one fewer than the cores.
+
+| Seconds to load a table of 762 MB into memory that the host has yet to back | One core | Two | Four |
+|---|--:|--:|--:|
+| `MADV_POPULATE_WRITE` | 1.9 to 2.6 | 1.1 to 1.4 | 0.73 to 0.80 |
+| Touching, with one backer | | | 0.89 to 1.12 |
+| **Touching, with more once overtaken** | 1.8 to 2.5 | 1.0 to 1.2 | 0.70 to 0.74 |
+
+We told those loads from the rest by their processor time. The rest took the same either way: 0.3 to 0.4 s on one core, and 0.12 to 0.21 on four.
+On one core, the longest of 4,000 paced rounds of inserts into such memory took 6.7 ms, once. Before, it took 8.6 and 20.
 
 ## Undo logs were the largest part of the garbage
 

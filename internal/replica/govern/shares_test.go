@@ -44,7 +44,7 @@ func (f *flood) step() {
 	f.tick()
 }
 
-// flooded returns a second ten seconds of that, during a sweep and with timers due. Two voters stay so far behind.
+// flooded counts the last ten of twenty seconds, with a sweep running and timers due. Two voters stay so far behind.
 func flooded(lag time.Duration) *flood {
 	f := &flood{scenario: newScenario(), lags: map[int]time.Duration{5: lag, 6: lag}}
 	f.Records, f.StepsWait = 5_000_000, true
