@@ -102,7 +102,7 @@ type settlement struct {
 	stamp     uint32
 	changed   bool
 	jobFailed bool
-	waits     uint16 // timers that have begun to wait
+	waitBytes uint16 // of the entry as it was stored
 	stopped   error  // a *stuckError or errCatchingUp, if steps are still outstanding
 }
 
@@ -118,7 +118,7 @@ func (s *settler) settle(e *entry.Entry, stored *table.Record, until instant) (d
 	if err := u.registry.decode(e, stored.Layout, stored.Value); err != nil {
 		return done, fmt.Errorf("record %q: %w: %w", stored.Key, sandbox.ErrDamagedRecord, err)
 	}
-	done.stamp = u.registry.Stamp
+	done.stamp, done.waitBytes = u.registry.Stamp, uint16(e.WaitBytes())
 	if u.awaitsPass(stored.Layout) {
 		done.stamp--
 		if err := s.runTimers(stored.Key, e, u.passStart(), &done); err != nil || done.stopped != nil {
@@ -158,7 +158,6 @@ func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *set
 				return fmt.Errorf("running timer %s of %q: %w", r.Timers[t.ID].Name, key, err)
 			}
 			done.changed = true
-			done.waits += uint16(flag(t.After == 0 && e.Timer(t.ID).After != 0))
 		}
 	}
 	return nil

@@ -116,8 +116,9 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 		return nil
 	}
 	logged := len(w.log)
-	r.size = quotaBytes(key, len(stored.Value))
-	if r.settlement, err = w.settle(&r.Entry, &stored, tx.upgrades.now(tx.time)); err != nil || !r.changed {
+	r.settlement, err = w.settle(&r.Entry, &stored, tx.upgrades.now(tx.time))
+	r.size = quotaBytes(key, len(stored.Value)-int(r.waitBytes))
+	if err != nil || !r.changed {
 		return err
 	}
 	r.settled, r.log = table.Record{}, w.log[logged:]
@@ -130,7 +131,6 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 	}
 	r.grown = r.quotaBytes() - r.size
 	r.size += r.grown
-	r.grown -= int64(r.waits) * entry.WaitBytes // or a full state would refuse calls for a timer that failed
 	tx.converted += r.grown
 	return nil
 }
@@ -138,11 +138,12 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 // quotaBytes returns what a stored entry counts against Limits.StateBytes.
 func quotaBytes(key []byte, valueBytes int) int64 { return int64(len(key)+valueBytes) + recordOverhead }
 
+// quotaBytes leaves out the notes that timers wait. So a timer can fail however full the state is, and setting it again makes no room.
 func (r *touched) quotaBytes() int64 {
 	if r.Empty() {
 		return 0
 	}
-	return quotaBytes(r.key, r.Size())
+	return quotaBytes(r.key, r.Size()-r.WaitBytes())
 }
 
 // open ends a call that needs an entry with steps still outstanding.

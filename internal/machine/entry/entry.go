@@ -30,12 +30,9 @@ const Records = 0
 // Never is the due time of an entry without timers.
 const Never = math.MaxInt64
 
-// WaitBytes is what a timer grows by while it waits for a later version.
-const WaitBytes = 5
-
 const (
-	timerBytes, rowBytes = 9, 3
-	waits                = 1 << 63 // in a due time
+	timerBytes, waitBytes, rowBytes = 9, 5, 3
+	waits                           = 1 << 63 // in a due time
 )
 
 // ErrDamaged is the error of a header that Encode could not have written.
@@ -98,11 +95,11 @@ func readTimer(b []byte) (t Timer, size int) {
 	switch {
 	case due&waits == 0:
 		return t, timerBytes
-	case len(b) < timerBytes+WaitBytes:
+	case len(b) < timerBytes+waitBytes:
 		return t, 0
 	}
 	t.After, t.Failed = binary.LittleEndian.Uint32(b[timerBytes:]), b[timerBytes+4] != 0
-	return t, timerBytes + WaitBytes
+	return t, timerBytes + waitBytes
 }
 
 // Reset empties e, and keeps its memory.
@@ -189,12 +186,7 @@ func (e *Entry) Size() int {
 	if e.Plain() {
 		return len(e.Rows[0].Value)
 	}
-	size := 1
-	for _, t := range e.Timers {
-		if size += timerBytes; t.After != 0 {
-			size += WaitBytes
-		}
-	}
+	size := 1 + len(e.Timers)*timerBytes + e.WaitBytes()
 	for _, r := range e.Rows {
 		size += rowBytes + len(r.Value)
 	}
@@ -202,11 +194,13 @@ func (e *Entry) Size() int {
 }
 
 // Bound is the Size that e would have if all its timers waited. Limits go by it, so that there is always room to note a failure.
-func (e *Entry) Bound() int {
-	size := e.Size()
+func (e *Entry) Bound() int { return e.Size() - e.WaitBytes() + len(e.Timers)*waitBytes }
+
+// WaitBytes returns the part of Size which notes that timers wait for a later version.
+func (e *Entry) WaitBytes() (size int) {
 	for _, t := range e.Timers {
-		if t.After == 0 {
-			size += WaitBytes
+		if t.After != 0 {
+			size += waitBytes
 		}
 	}
 	return size

@@ -22,7 +22,7 @@ func TestAnEntryHasOneEncoding(t *testing.T) {
 	e.SetTimer(Timer{ID: 4, Due: 2})
 	layout, value := e.Encode(7, &buf)
 	const want = "02" + "040200000000000000" + "0501000000000000800900000001" + "000300726f77" + "020000" + "03010078"
-	if got := fmt.Sprintf("%x", value); got != want || layout != 7|Headed || e.Size() != len(value) || e.Bound() != len(value)+WaitBytes {
+	if got := fmt.Sprintf("%x", value); got != want || layout != 7|Headed || e.Size() != len(value) || e.Bound() != len(value)+waitBytes {
 		t.Errorf("it is stored as %s in layout %x, with a size of %d and a bound of %d", got, layout, e.Size(), e.Bound())
 	}
 	if err := back.Decode(layout, value); err != nil || !reflect.DeepEqual(back, e) {
