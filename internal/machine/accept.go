@@ -109,7 +109,7 @@ func (m *Machine) acceptCall(o *order, e *execution) error {
 		m.reportFailures(e.failures)
 	}
 	if e.wake { // which is not watched, or the pace of wakes would decide a probation
-		m.yields.wake.add(e.log, 1)
+		m.yields.wake.add(int(e.steps), 1)
 	} else if err := m.watch(o, e); err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ type Contents struct {
 	Earliest, Next int64
 	// Oldest is the first version whose timers may still run, or 0 if none may.
 	Oldest uint32
-	// These are the steps that a wake, and the sweep, are likely to publish for each entry.
+	// These are the steps that a wake, and the sweep, are likely to publish for each entry, given room.
 	WakeYield, SweepYield float64
 }
 

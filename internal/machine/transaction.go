@@ -240,7 +240,7 @@ func (tx *transaction) fitSteps(room int64) {
 	if !onlySettles && tx.stepsFit(room) {
 		return
 	}
-	*tx.execution = execution{}
+	*tx.execution = execution{wake: tx.wake, steps: tx.steps}
 	tx.refuseForNow(protocol.StateFull, "%s", tx.upgrades.whyOverdrawn())
 	tx.dropSteps(func(*touched) bool { return true })
 }

@@ -2,7 +2,7 @@ package machine
 
 import "example.com/rulebook/internal/machine/entry"
 
-// A yield is how many steps the background has lately published for each entry that it settled. The leader divides its pace
+// A yield is how many steps the background has lately run for each entry that it settled. The leader divides its pace
 // by that. It is 30 if daily timers are a month overdue, and 0 for a conversion that emits nothing. It is not replicated state.
 type yield float64
 
@@ -11,14 +11,17 @@ type yields struct {
 	stamp       uint32 // of the pass that was last swept
 }
 
-// add takes the log of a command that has settled so many entries.
-func (y *yield) add(log entry.Log, entries uint64) {
+// add takes the steps of a command that has settled so many entries.
+func (y *yield) add(steps int, entries uint64) {
 	const memory = 32 // entries
-	steps := *y * memory
+	*y = (*y*memory + yield(steps)) / yield(entries+memory)
+}
+
+func countSteps(log entry.Log) (n int) {
 	for range log.Steps() {
-		steps++
+		n++
 	}
-	*y = steps / yield(entries+memory)
+	return n
 }
 
 // sweepYield guesses until the running pass has had its first step.
@@ -34,6 +37,6 @@ func (m *Machine) measuredSweep(records uint32) (entry.Log, error) {
 	m.yields.sweep, m.yields.stamp = m.sweepYield(), m.upgrades.registry.Stamp
 	left := m.unconverted()
 	log, err := m.sweep(records)
-	m.yields.sweep.add(log, left-m.unconverted())
+	m.yields.sweep.add(countSteps(log), left-m.unconverted())
 	return log, err
 }

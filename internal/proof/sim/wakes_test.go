@@ -322,6 +322,21 @@ func TestThePaceCountsEveryStepOfAWake(t *testing.T) {
 	})
 }
 
+// Steps that are dropped cost as much as those that are stored, and they come again in every round.
+func TestThePaceCountsTheStepsThatAFullQuotaDrops(t *testing.T) {
+	inClub(t, func(c club) {
+		c.do(machine.Command{Kind: machine.PauseTimers})
+		c.join(joining{First: 1, Last: 600, Every: 1000, Grow: 1})
+		c.do(machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1024}})
+		c.runFor(20 * time.Second)
+		c.do(machine.Command{Kind: machine.ResumeTimers})
+		if c.runFor(200 * time.Millisecond); len(c.wakes()) > 300 {
+			t.Errorf("there have been %d wakes", len(c.wakes()))
+		}
+		c.await("each has been tried", 3*time.Second, func() bool { return len(c.wakes()) >= 600 })
+	})
+}
+
 func TestWakesWaitWhileMemoryIsFull(t *testing.T) {
 	inClub(t, func(c club) {
 		c.join(joining{First: 1, Last: 10, In: 1000})
