@@ -91,12 +91,22 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 		debug.SetMemoryLimit(max(status.HeapOf(size.Memory()), min(512<<20, size.Memory()/2))) // the rest is the state's
 	}
 	config.Log = config.Log.With("replica", config.Who().Name)
+	var restartedAt time.Time
 	for {
-		if err := serveOnce(ctx, host, monitor, config); err != errRestart {
+		switch err := serveOnce(ctx, host, monitor, config); {
+		case err == errRestart:
+			restartedAt = time.Now()
+		case errors.Is(err, syscall.EADDRINUSE) && time.Since(restartedAt) < portsFreeWithin:
+			config.Log.Info("waiting for its own port to come free")
+			time.Sleep(pollEvery)
+		default:
 			return err
 		}
 	}
 }
+
+// portsFreeWithin is how long a replica that restarts itself waits for its ports. One may still be bound just after its listener was closed.
+const portsFreeWithin = 30 * time.Second
 
 var errRestart = errors.New("the replica starts again, on a disk that an operator has changed, or that has room again")
 
