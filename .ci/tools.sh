@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Installs the outside programs that the checks use, if they are missing. It starts none of their services.
 
-PATH=$PATH:/usr/sbin:$(go env GOPATH)/bin:${work:?}/unpacked/usr/bin
+PATH=$PATH:/usr/sbin:$(go env GOPATH)/bin:${work:?}/unpacked/usr/bin:$work/node_modules/.bin
 
 # packages_for has the Debian packages that bring each command.
 declare -A packages_for=(
@@ -12,8 +12,11 @@ declare -A packages_for=(
 	[grpc_python_plugin]='protobuf-compiler-grpc protobuf-compiler python3-grpcio python3-protobuf'
 	[kamailio]='kamailio kamailio-ims-modules'
 	[kcat]=kcat
+	[mypy]=mypy
 	[node]=nodejs
+	[npm]=npm
 	[openssl]=openssl
+	[pyflakes3]=pyflakes3
 	[qemu-aarch64]=qemu-user
 	[shellcheck]=shellcheck
 	[spin]=spin
@@ -48,4 +51,9 @@ unpack_promtool() {
 # install_versitygw builds an S3 server, which Debian does not package.
 install_versitygw() {
 	command -v versitygw || CGO_ENABLED=0 go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
+}
+
+# install_javascript_checkers takes them from npm, since Debian's are too old for the console's code.
+install_javascript_checkers() {
+	npm install --prefix "$work" --no-audit --no-fund --ignore-scripts typescript@5.9.3 oxlint@1.20.0 @types/node@20.19.43
 }

@@ -30,7 +30,7 @@ Each test failed before its fix.
 
 A replica that restarted itself could find its own port still bound, and exit. That hung `full-disk` in 2 runs of 43, with five copies on three cores. It now waits for the port. In 55 more runs it did so once, and all passed. The likely cause is a listener whose `Accept` had not yet woken. No test forces that moment.
 
-The JavaScript example had no types. It now passes `tsc --checkJs --strict` and ESLint. The Python one passes Ruff, and `mypy --strict` without stubs for gRPC. CI runs none of the four.
+The JavaScript example had no types. It now passes `tsc --checkJs --strict` and ESLint. The Python one passes Ruff, and `mypy --strict` without stubs for gRPC. CI has since gained such checks.
 
 ## What held
 

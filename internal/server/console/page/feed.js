@@ -60,6 +60,7 @@ export function showReaders(members) {
 }
 
 // exact keeps the digits of an integer that a JavaScript number would round.
+// @ts-expect-error TypeScript does not know rawJSON yet.
 const exact = (_, value, context) => (Number.isInteger(value) && !Number.isSafeInteger(value) && context ? JSON.rawJSON(context.source) : value);
 const compact = (value) => h("code", { title: JSON.stringify(value) }, JSON.stringify(value));
 const outcomeTones = { ok: "good", declined: "warn", failed: "bad" };

@@ -139,20 +139,21 @@ function redraw(change) {
   if (view.end > 0) drawCharts(view);
 }
 
-for (const chart of document.querySelectorAll(".chart")) {
+for (const chart of /** @type {NodeListOf<HTMLElement>} */ (document.querySelectorAll(".chart"))) {
   chart.onpointermove = (event) => redraw({ pointer: event.clientX - chart.getBoundingClientRect().left });
   chart.onpointerleave = () => redraw({ pointer: -1 });
   new ResizeObserver(() => redraw({})).observe(chart);
 }
+/** @type {NodeListOf<HTMLButtonElement>} */
 const spans = document.querySelectorAll("#spans button");
 for (const button of spans) {
   button.onclick = () => {
-    for (const other of spans) other.ariaPressed = other === button;
+    for (const other of spans) other.ariaPressed = String(other === button);
     redraw({ span: Number(button.value) });
   };
 }
 document.getElementById("look-up").onsubmit = (event) => {
   event.preventDefault();
-  lookUp(document.getElementById("key").value);
+  lookUp(/** @type {HTMLInputElement} */ (document.getElementById("key")).value);
 };
 keepRefreshing();

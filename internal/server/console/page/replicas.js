@@ -10,7 +10,7 @@ const byName = (a, b) => a.name.localeCompare(b.name, "en", { numeric: true });
 
 // leadOf returns the status that speaks for the cluster: the leader's, or else the furthest on.
 export function leadOf(members) {
-  const rank = (m) => serves(m) + (serves(m) && m.status.role === "leader");
+  const rank = (m) => Number(serves(m)) + Number(serves(m) && m.status.role === "leader");
   return members.filter((m) => m.status).sort((a, b) => rank(b) - rank(a) || b.status.index - a.status.index)[0].status;
 }
 
@@ -78,7 +78,7 @@ function troubles({ name, status, error }, lead) {
 // showNotices says each thing once, however many replicas say it, and the worst first.
 export function showNotices(members, lead) {
   const all = members.toSorted(byName).flatMap((m) => troubles(m, lead).map((t) => ({ ...t, name: m.name })));
-  const groups = [...Map.groupBy(all, (t) => t.what + t.cause).values()].sort(([a], [b]) => (b.tone === "bad") - (a.tone === "bad"));
+  const groups = [...Map.groupBy(all, (t) => t.what + t.cause).values()].sort(([a], [b]) => Number(b.tone === "bad") - Number(a.tone === "bad"));
   show("notices", restartNotice(lead), groups.slice(0, mostNotices).map((group) => {
     const [{ tone, what, cause, next }] = group;
     const who = group.length > 7 ? some(group.length, "replica") : group.map((t) => t.name).join(", ");
