@@ -70,6 +70,7 @@ type programs struct {
 	// instead, if not 0, is the version that the host runs whatever it is given.
 	instead int
 	kept    []protocol.Hash
+	loads   [lastVersion + 1]int // of each module
 }
 
 func (p *programs) Keep(modules []protocol.Hash) { p.kept = modules }
@@ -79,6 +80,7 @@ func (p *programs) Load(_ protocol.Hash, wasm []byte) (*sandbox.Program, error) 
 	if p.newest != 0 && version > p.newest {
 		return nil, &sandbox.LevelError{Needs: sandbox.HostLevel + 1, Has: sandbox.HostLevel}
 	}
+	p.loads[version]++
 	if p.wrongLoads > 0 {
 		p.wrongLoads--
 		version = twinOf(version)

@@ -414,6 +414,42 @@ func TestOldModulesStayCompiledWhileTheirTimersAreOutstanding(t *testing.T) {
 	})
 }
 
+func TestATimerThatIsNotYetDueKeepsNoOldModule(t *testing.T) {
+	const month = 30 * 24 * 3600 * 1000
+	inClub(t, func(c club) {
+		c.join(joining{First: 11, Last: 20, Every: month})
+		c.activate(dear, machine.Command{})
+		c.activate(broken, machine.Command{})
+		c.expect(time.Second, 10, status.Timer{Set: 10}, false)
+		c.each(func(h *host) {
+			if kept := h.programs.kept; len(kept) == 0 || slices.Contains(kept, protocol.HashOf(module(cheap))) {
+				t.Errorf("%s keeps %v", h.who.Name, kept)
+			}
+		})
+	})
+}
+
+func TestAModuleThatWasLetGoIsCompiledAsTheBacklogNearsIt(t *testing.T) {
+	inClub(t, func(c club) {
+		h := c.machines[c.lastLeader%3+1]
+		h.crash()
+		h.memory = 4 << 30 // for two versions at each end
+		h.start()
+		c.backlog(1)
+		for i, version := range []int{cheap, broken, dear, dear, cheap} {
+			c.activate(version, machine.Command{})
+			c.join(joining{First: 2 + i, Last: 2 + i})
+		}
+		c.runFor(time.Second)
+		if slices.Contains(h.programs.kept, protocol.HashOf(module(broken))) {
+			t.Fatal("it has kept version 3 of 6")
+		}
+		loads := h.programs.loads[broken]
+		c.join(joining{First: 1, Last: 1}) // which runs the last timer of version 1
+		c.await("it compiles version 3", time.Second, func() bool { return h.programs.loads[broken] > loads })
+	})
+}
+
 // No call touches a member, so only wakes can bill it. Meanwhile leaders change, batches are undone, and states are loaded and copied.
 func TestEveryTimerIsWokenThroughStorms(t *testing.T) {
 	t.Parallel()
