@@ -33,7 +33,9 @@ func besideAnObserver(t *testing.T, usedRecords int64) (*servertest.Cluster, tar
 	claim := func(name string, memory int64) string {
 		return doctored{Backend: c.Replicas[0].Node, status: func(s *status.Status) {
 			s.Name, s.Memory, s.Quotas = name, memory, slices.Clone(s.Quotas)
-			s.Quotas[0].Used = usedRecords
+			if len(s.Quotas) > 0 { // A last look at its health may find the replica closed.
+				s.Quotas[0].Used = usedRecords
+			}
 		}}.serve(t)
 	}
 	file, path := c.File, filepath.Join(t.TempDir(), cluster.FileName)
