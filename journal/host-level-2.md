@@ -19,7 +19,8 @@ Rules that only declare a part must count too, since 1.2.0 refuses the descripti
 The field now has a type without methods, and `TestOnlyRulesWithPartsNeedLevel4` would see it return.
 
 **The advice in the refusal did not work.** Below format level 4 the voters refuse such a module, and say to raise the level. A script that followed the advice was refused again, because votes stay with a staged module.
-Now the raise unstages each module that no voter is ready for.
+Now the raise unstages each module that some voter has refused, and none is ready for.
+At first it also took those that were still being compiled, so an upgrade that met a raise never ended. `TestStormsAcrossARaise` found that.
 
 ## A part that is not in `Parts`
 

@@ -25,7 +25,7 @@ func (m *Machine) raiseLevel(level int) error {
 			return fmt.Errorf("it raises the cluster to %w", err)
 		}
 		if u.level = level; release.RaiseForgetsRefusals.At(level) {
-			u.staged = slices.DeleteFunc(slices.Clone(u.staged), u.unaccepted)
+			u.staged = slices.DeleteFunc(slices.Clone(u.staged), u.onlyRefused)
 		}
 		u.setVersions(u.versions, u.modules) // whose encoding depends on the level
 		m.publish(u)
@@ -33,10 +33,12 @@ func (m *Machine) raiseLevel(level int) error {
 	return nil
 }
 
-// unaccepted reports whether no voter is ready for a staged module. The old level may be why, so it had better be uploaded and judged afresh.
-func (u *upgrades) unaccepted(s staged) bool {
+// onlyRefused reports whether some voter has found fault with a staged module, and none is ready for it. The old level may
+// be why, so it had better be uploaded and judged afresh. One that is still being compiled belongs to an upgrade under way.
+func (u *upgrades) onlyRefused(s staged) bool {
 	scheduled := u.schedule.Pending() && u.schedule.Module == s.Module
-	return s.Complete && !scheduled && !slices.ContainsFunc(s.Votes, func(v Vote) bool { return v.Ready })
+	refused := slices.ContainsFunc(s.Votes, func(v Vote) bool { return v.Refusal != "" && !v.Incapable })
+	return refused && !scheduled && !slices.ContainsFunc(s.Votes, func(v Vote) bool { return v.Ready })
 }
 
 // A snapshot's first line names its level, so that any binary can tell whether it may read on.

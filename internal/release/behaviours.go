@@ -73,7 +73,7 @@ const (
 	EngineDetours Behaviour = 4
 	// HostLevel2 lets a module with tables, timers, jobs, events or sheets become a version.
 	HostLevel2 Behaviour = 4
-	// RaiseForgetsRefusals has a raise of the level unstage the modules that no voter is ready for.
+	// RaiseForgetsRefusals has a raise of the level unstage the modules that some voter has refused, and none is ready for.
 	RaiseForgetsRefusals Behaviour = 4
 )
 
