@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"syscall"
@@ -126,12 +127,21 @@ func (p *prepaid) gift(number int) deed {
 	}
 }
 
+// surcharge uses the command line, which gives up at once if it finds no replica. It is run again only if a power cut was why.
 func (p *prepaid) surcharge(v steps.Version) deed {
-	return func(began func()) error {
+	return func(began func()) (err error) {
+		replaces := fmt.Sprint(p.expect(v))
 		began()
-		return p.cli(nil, "upgrade", "--sheet", sheetOf(v), "--replaces", fmt.Sprint(p.expect(v)), "--skip-rehearsal", "--no-probation", "--yes")
+		eventually(patience, func() bool {
+			err = p.cli(nil, "upgrade", "--sheet", sheetOf(v), "--replaces", replaces, "--skip-rehearsal", "--no-probation", "--yes")
+			again := err != nil && p.blackedOut.Load() && foundNobody.MatchString(err.Error())
+			return !again
+		})
+		return err
 	}
 }
+
+var foundNobody = regexp.MustCompile(`"message":"no replica answers.*"retryable":true,"unknown":false`)
 
 func (p *prepaid) change(v steps.Version) deed {
 	return func(began func()) error {
@@ -160,8 +170,10 @@ func (p *prepaid) endure(deeds ...deed) {
 		faults[i%len(faults)](order[:3])
 		if err := <-done; err != nil {
 			p.judge.fail("steps", "deed %d of the operator: %v", i+1, err)
+			return // or the next would wait for ever for this one's version
 		}
 		p.mustAllServe()
+		p.blackedOut.Store(false)
 	}
 }
 
@@ -190,6 +202,7 @@ func (p *prepaid) hardships() []func(three []int) {
 			p.linger(2 * time.Second)
 		},
 		func([]int) {
+			p.blackedOut.Store(true)
 			p.kill(voters...)
 			p.linger(2 * time.Second)
 			p.start(voters...)

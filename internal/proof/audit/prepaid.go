@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +26,8 @@ type prepaid struct {
 	*audit        // of that cluster
 	judge  *audit // of the whole run
 
-	asked []steps.Version // by the operator, in order
+	asked      []steps.Version // by the operator, in order
+	blackedOut atomic.Bool     // the present deed's fault is a power cut of every voter
 
 	recording sync.Mutex
 	record    steps.Record
