@@ -1,8 +1,75 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 119 promises. The checks before release 1.3.0 knew the first 89, and those up to 160c7105 the first 111. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-after-the-work-on-speed), one [at 160c7105](#the-repeat-at-160c7105), one [of release 1.3.0 before its last fixes](#the-check-of-release-130), one [after the fixes of a9152b7](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), [an earlier one](#the-check-after-1ae3293), and [the first](#the-first-check-at-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 141 promises. The checks before release 1.3.0 knew the first 89, those up to 160c7105 the first 111, and the next the first 119. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-of-tables-timers-and-healing), one [after the work on speed](#the-check-after-the-work-on-speed), one [at 160c7105](#the-repeat-at-160c7105), one [of release 1.3.0 before its last fixes](#the-check-of-release-130), one [after the fixes of a9152b7](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), [an earlier one](#the-check-after-1ae3293), and [the first](#the-first-check-at-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The check of tables, timers and healing
+
+**90 promises held, one is broken, and 50 were not checked.** No record had a wrong answer or a lost write. One audit failed by a fault of its own, [below](#midnight-asked-too-much).
+The list gained promises 120 to 141 and the exceptions X42 to X48. Promise 57, X2, X3 and X34 were reworded.
+
+- **Held:** 1 to 19, 21 to 24, 26 to 28, 32, 34 to 44, 49 to 52, 54, 55, 57 to 62, 64 to 69, 71, 72, 75, 77 to 80, 82 to 84, 91, 96, 107, 112, 120 to 136, 138, 139, 141. The list's exceptions still limit many of these.
+- **Broken:** 25, in the cases X2 and X3. X3 now ends with the patience, and X2 can now be a whole site. That was assigned by reading: `reboot` and `relapse` did not run.
+- **Not checked:** 20, 29 to 31, 33, 45 to 48, 53, 56, 63, 70, 73, 74, 76, 81, 85 to 90, 92 to 95, 97 to 106, 108 to 111, 113 to 119, 137, 140.
+
+| Promise | Limit of the check |
+|--:|---|
+| 20 | No run had over a million accounts, or 30,000 calls a second |
+| 65, 135 | At 30,000 and 18,000 calls a second, on ten cores. No link between two sites was cut |
+| 120 | Kafka's events were compared once, with a stand-in broker and no fault |
+| 107, 121, 127, 129 to 131, 134, 141 | Mostly by hand, on three replicas and without load. `vouch` was not timed |
+| 136 | Real disks were filled at once, so new records were not seen to be refused before charges |
+
+Up to five audits shared 14 saturated cores, at niceness 10. Each ran as `audit -commit COMMIT -seed SEED -rate 400 -accounts 2000 -only EPISODES`.
+
+| Commit | Seed | Episodes, or the flag in place of `-only` | Commands | Result |
+|---|--:|---|--:|---|
+| 977b333b | 41010 | midnight, jump, hush, silence, impatience, cramped, sickdisk | | **Failed** `steps` in midnight, and hung. Its history was not checked |
+| 977b333b | 41011 | `-voters 9`: all twelve | 145,749 | Passed |
+| 977b333b | 41012 | crash, blackout, pause, partition, amnesia, rewind, ghosts, damage, migration, behind, launder, tumult, diverge, oldhost, snapshot, void, thirds | 131,905 | Passed |
+| 977b333b | 41013 | `-changes 1` | 191,097 | Passed |
+| 977b333b | 41014 | archive, kafka, backup, schedule, probation, stuck, rehearse, excusal, restarts | 156,013 | Passed |
+| bc89815a | 41010 | As the first, with the mended episode | 61,961, and 28,100 in midnight | Passed |
+| bc89815a | 41015 | midnight, jump, hush | 32,921, and 26,072 in midnight | Passed |
+| bc89815a | 41016 | diameter, batch, quotas, handover, leap, orphans, laggard, race, stepback | 279,712 | Passed |
+
+bc89815a changes what a raise of the level unstages. It was read, and no run raised the level after it.
+The drills ran one at a time on ten other cores, with `--seed`, `--accounts` and `--rate-scale`. Each answered and checked every command, with no violation.
+
+| Commit | Seed | Workload | Accounts | Commands | Longest gap |
+|---|--:|---|--:|--:|---|
+| 977b333b | 41020 | `every-fault.json` | 300,000 | 9,000,000 | 366 ms, and 8.2 s when all were dead for 3 |
+| 977b333b | 41021 | `failover.json`, at 0.25 | 600,000 | 5,100,000 | 795 ms |
+| 977b333b | 41022 | `midnight.json`, at 0.3 | 400,000 | 1,980,000 | 579 ms. Each account's timer ran once, under the new version |
+| bc89815a | 41023 | `nine-voters.json --voters 9`, at 0.3 | 1,000,000 | 468,000 | 500 ms |
+| bc89815a | 41024 | `way-back.json`, at 0.3 | 400,000 | 1,800,000 | No fault |
+
+**A third checker** was written from the manual alone, with rules of its own, and was not kept. Over HTTP, it compared every answer, the feed, the archive and an export with a model that runs each timer at its instant.
+Meanwhile sheets changed, at once and on schedules, among rollbacks, jobs and pauses of the timers. Replicas were killed, paused, and restarted on old and empty disks. No violation was planted to test it.
+
+| Commit | Seed | Replicas | Calls | Steps | Faults | Result |
+|---|--:|--:|--:|--:|---|---|
+| a37b2415 | 41001 | 3 | 16,246 | 10,200 | None, by a mistake in the script | Passed |
+| a37b2415 | 41002 | 3 | 29,557 | 30,800 | 30 | It asked the archive for indexes from before the archiver's start. From that start on the archive matched, and so did all else |
+| a37b2415 | 41003 | 3 | 47,465 | 34,600 | 29, of which 5 filled a real file system | Passed |
+| bc89815a | 41004 | 7 | 79,283 | 101,000 | 14, of which 8 filled real file systems, 4 times those of all seven | Passed |
+
+**By hand,** a project from `rulebook new` used events, tables, a list, a split, timers that work and fail, jobs, sheets, probation, `--keep-old` and a mend, as the manual says. Of 27 files for one sheet, 14 gave the same module, and 13 were refused with a row and a cause.
+Rules that declined every charge got 81 calls. Rules that failed for 1% of the accounts were rolled back five times in five, and sound ones outlasted 11,000 declines in a row.
+One thing misleads: `status`, the console, the plan and `export` count keys as "records", so 20,003 accounts with a SIM each are 40,006 records, beside a table `record` of 20,003 rows.
+
+### Midnight asked too much
+
+A power cut of all seven voters fell on `rulebook upgrade --sheet` as it started. It found no replica and gave up, with a retryable error that said truly that nothing had changed. That is meant, and `mistakes.txtar` requires it.
+The episode counted that as a violation, and its next upgrade then waited for ever for the missing version.
+
+It now runs the command again, only under that fault and after that error, and ends at a deed that fails. The same seed then dealt the faults in another order, so that pass does not test the change. Seeds 41017 and 41018 had the power cut forced onto that deed. Each met the error, and passed.
+
+### The change to the story of full disks
+
+0eb9b11b ends the first load of `full-disk.txtar` before the third voter returns, and begins a second for the power cut. **It is sound, and stricter on its point:** the two voters whose disks were full must now answer every waiting call alone. No limit, rate or fault changed.
+It gives up a little: the first load's balances are no longer summed after the power cut, so only the second's are checked across it.
 
 ## The check after the work on speed
 
