@@ -5,6 +5,13 @@ Those of release 1.3.0 are listed by area, with what each review attacked: [the 
 Its work on speed is listed likewise: [the blocks](reviews/block-engine.md), [the table](reviews/store.md), [the sandbox](reviews/guest.md), [snapshots](reviews/size.md), [the front door](reviews/door.md), [batches](reviews/batch.md), [the sweep's pace](reviews/window.md), [the drill](reviews/drill.md) and [those reviews' own changes](reviews/second.md).
 So are [steps](reviews/steps.md), [parts and sheets](reviews/parts-and-sheets.md), [wakes](reviews/wakes.md), [steps from outside](reviews/steps-from-outside.md), [declines](reviews/watch.md), [disks](reviews/disks.md), [healing](reviews/healing.md), [Lanterna's v6](reviews/lanterna-v6.md), [the tail](reviews/tail.md), [the trimmed call](reviews/trim.md) and [a second reading of those reviews](reviews/second-reading.md).
 
+## Three tests that failed in whole runs of 1.3.0
+
+- **The audit's `midnight`** required the command line to outlast a power cut of every voter, which nothing promises. It now repeats that command, only under that fault, and only after the error that says that nothing was sent (50e0ea3f).
+  **Review:** as strict. The upgrade must still succeed, and names the version that it replaces, so it cannot run twice.
+- **`old-grant.txtar`** expects the quota threshold that the gateway now sends.
+- **The mock in `quotas_test.go`** panicked if a server's last look at its health came after the replica had closed. No assertion changed. Neither of these two is a fault test, or has had a review.
+
 ## workloads/overload.json is restored
 
 Commit 292aa1b lowered its rates from 10,000 and 100,000 a second to 5,000 and 60,000, and shortened it from 60 s to 50, without review.
