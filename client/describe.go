@@ -187,13 +187,14 @@ func (c *Client) learnAndEncode(k *call) *Error {
 	if err := c.Connect(ctx); err != nil {
 		return err.(*Error)
 	}
+	overtaken := false // by a change of history, which discards what was learned since the last try
 	encode := func() *Error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if k.state == finished {
 			return nil // Its arguments are the caller's again.
 		}
-		k.outdated = false
+		overtaken, k.outdated = k.outdated, false
 		return c.descriptions.encode(k)
 	}
 	failure := encode()
@@ -203,11 +204,15 @@ func (c *Client) learnAndEncode(k *call) *Error {
 	err := c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
 		version, err := c.ping(ctx, rpc)
 		for err == nil {
-			if failure = encode(); failure == nil || k.command.ID == (ID{}) || version == 1 {
-				break
+			switch failure = encode(); {
+			case failure != nil && overtaken:
+				version, err = c.ping(ctx, rpc)
+			case failure == nil || k.command.ID == (ID{}) || version == 1:
+				return nil
+			default:
+				version--
+				err = c.fetch(ctx, rpc, version)
 			}
-			version--
-			err = c.fetch(ctx, rpc, version)
 		}
 		return err
 	})

@@ -79,3 +79,21 @@ The host fell quiet in the middle of the second pair. So the medians, which give
 
 - **Not shown:** 1.75 times on 8 workers. The disturbed pair gives 1.79\* times, and the quiet one 1.48. Our best run is 1.60 times the best of 1.2.0.
 - **Met:** twice on 16 workers with half the calls on two accounts. Both pairs give 3.3 times, for 29 and 47% more processor time a call.
+
+## Saturation against 59e87485, and longer blocks
+
+The 1.37 times above is no better than the 1.41 that we had before the latest savings. So bc89815a took turns with 59e87485, which lacks them.
+Each of its runs was followed by one with `workerBlock` at 1,024 and not 256, in `internal/machine/block.go`. No run had a violation, an election, a refusal or an unanswered command.
+
+    jq '.accounts=2000000|.duration_s=15|.rate=[{at_s:0,per_s:60000},{at_s:2,per_s:360000}]|.events=[{at_s:1,upgrade:"v3"}]' workloads/saturate-5m.json >short.json
+    drill short.json --json
+
+| | 59e87485 | bc89815a | With longer blocks |
+|---|---|---|---|
+| Thousands of answers a second, from 5 to 15 s | 150\*, 236, 255 | 237\*, 234\*, 266 | 214\*, 251\*, 276 |
+| Slowest command, s | 17.3\*, 7.0, 5.9 | 6.9\*, 6.7\*, 4.8 | 8.7\*, 5.8\*, 4.5 |
+| Cores of all replicas | 18.5\*, 20.6, 21.3 | 21.0\*, 21.3\*, 22.1 | 20.4\*, 21.8\*, 22.0 |
+| A replica's memory, GiB | 3.2\*, 2.7, 2.7 | 2.7\*, 2.4\*, 2.4 | 2.7\*, 2.6\*, 2.6 |
+
+The last two columns share each count of the host's waits. The first run of 59e87485 waited 191 s, and says nothing. In the other two pairs, bc89815a answered 1% fewer and 4% more.
+Longer blocks gave 10% fewer, 7% more and 4% more. Rates rose as the runs went on, and the order was fixed, which favours the later columns. **So neither gain is shown.**

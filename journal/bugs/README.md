@@ -8,6 +8,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A late overshoot takes the next grant's terms](a-late-overshoot-takes-the-next-grants-terms.md)
 - [A loan bills a bundle in money](a-loan-bills-a-bundle-in-money.md)
 - [A loan piled up reservations until the session got 4010](a-loan-piles-up-reservations-until-4010.md)
+- [A new history hid a method](a-new-history-hid-a-method.md)
 - [A panic in the loop hung the replica](a-panic-hung-the-loop.md)
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)

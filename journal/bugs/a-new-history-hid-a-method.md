@@ -1,0 +1,9 @@
+# A new history hid a method
+
+At a change of history the Go client discards the descriptions that it holds. If that fell between fetching one and encoding a call with it, the call failed as `unknown_method`, without being sent.
+`call --batch --answers` took that for a voter's word that it lacked an answer.
+
+The client now learns again if a change of history has overtaken it.
+
+`TestAnswersAreGivenUpOnlyOnEachVotersOwnWord` found it in a whole run of CI, since its two clusters have two histories. Repeating its first case some 200 times on busy cores gave 23 such errors.
+No test forces the race.
