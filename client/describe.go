@@ -227,11 +227,28 @@ func (c *Client) fetch(ctx context.Context, rpc api.RulebookClient, version uint
 	if c.descriptions.get(version) != nil {
 		return nil
 	}
-	reply, err := rpc.Describe(ctx, &api.DescribeRequest{Version: version})
-	if err == nil {
-		_, err = c.descriptions.add(version, reply.Encoded)
-	}
+	_, _, err := c.askForDescription(ctx, rpc, &api.DescribeRequest{Version: version})
 	return err
+}
+
+// askForDescription keeps the reply. It asks again if the history has changed meanwhile, since that may describe lost rules.
+func (c *Client) askForDescription(ctx context.Context, rpc api.RulebookClient, request *api.DescribeRequest) (*Description, uint32, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for {
+		history := c.history
+		c.mu.Unlock()
+		reply, err := rpc.Describe(ctx, request)
+		c.mu.Lock()
+		if err != nil {
+			return nil, 0, err
+		}
+		if history == "" || history == c.history {
+			version := cmp.Or(request.Version, reply.Version)
+			description, err := c.descriptions.add(version, reply.Encoded)
+			return description, version, err
+		}
+	}
 }
 
 // Describe returns the description of a version, and its number. Version 0 means the active one.
@@ -249,11 +266,8 @@ func (c *Client) DescribeAt(ctx context.Context, index uint64) (*Description, ui
 
 func (c *Client) describe(ctx context.Context, request *api.DescribeRequest) (description *Description, version uint32, err error) {
 	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
-		reply, err := rpc.Describe(ctx, request)
-		if err == nil {
-			version = reply.Version
-			description, err = c.descriptions.add(version, reply.Encoded)
-		}
+		var err error
+		description, version, err = c.askForDescription(ctx, rpc, request)
 		return err
 	})
 	return description, version, err

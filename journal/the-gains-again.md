@@ -97,3 +97,20 @@ Each of its runs was followed by one with `workerBlock` at 1,024 and not 256, in
 
 The last two columns share each count of the host's waits. The first run of 59e87485 waited 191 s, and says nothing. In the other two pairs, bc89815a answered 1% fewer and 4% more.
 Longer blocks gave 10% fewer, 7% more and 4% more. Rates rose as the runs went on, and the order was fixed, which favours the later columns. **So neither gain is shown.**
+
+## A hundred million accounts
+
+At 8bd63eaa, once\*. The host kept our cores waiting for 1,750 s of an 11-minute run, so we cannot tell its share of the waits from ours. Release 1.2.0 cannot hold this state.
+
+    jq '.duration_s=205|.rate+=[{at_s:200,per_s:1000}]|.events+=[{at_s:200,fault:"kill",target:"all",for_s:1}]' workloads/national.json >restart.json
+    drill restart.json --voters 1 --shared-cores 16 --json
+
+- **The drill failed the run,** for two alarms from 91 to 95 s, in the surge. One said that two snapshots and the log needed 82.0 GiB of a disk that allowed 76.8, with 55.9 free.
+  The other said that new records were refused, and that a migration that adds bytes pauses. Both ended by themselves. We have not traced why they lasted only four seconds.
+- No answer or account was wrong. Of 76.5 million commands, 6 were refused, and 19,069 were unanswered, all in the two windows around the kill.
+  Of those, 13,484 may have run, so 13,203 accounts could not be compared.
+- **Met:** the voter served again 106 s after its restart, against 120 s. It was killed in mid-rewrite, and came back to no load.
+- **Met:** 39.4 GiB, against 48.
+- **Missed:** at 300,000 a second, the windows had a p99 of 0.26 to 10.2 s before the surge, and 0.12 to 14.5 s after it. The aim is 50 ms. The load itself was up to 2.7 s late.
+- **Missed:** in the surge to 600,000, windows answered 278,000 to 792,000 a second, and the slowest command took 16.9 s. The aims are 2% and 500 ms.
+- The rewrite took 285 s, against 5 minutes. That includes the 107 s for which the voter was away, and its end had no load. The price change took 1.9 s.

@@ -7,3 +7,6 @@ The client now learns again if a change of history has overtaken it.
 
 `TestAnswersAreGivenUpOnlyOnEachVotersOwnWord` found it in a whole run of CI, since its two clusters have two histories. Repeating its first case some 200 times on busy cores gave 23 such errors.
 No test forces the race.
+
+An independent review of that fix found the opposite race. A lost history's description could arrive after the change, and be kept. Later calls then left in its encoding, under the new history's name, so no replica would refuse them.
+The client now asks again for a description that a change of history has overtaken. `TestAHistoryOvertakesADescription` forces that order.
