@@ -21,8 +21,13 @@ type Disk struct {
 	Unarchived int64 `json:"unarchived_bytes,omitempty"`
 }
 
-// The percentages of its room from which a replica raises an alarm, and from which new records are refused.
-const diskAlarm, diskFull = 75, 90
+// Percentages of a replica's room. The first goes by what it is likely to need, and the others by the most that it could.
+const (
+	diskAlarm       = 75
+	diskUnsure      = 80 // it writes a snapshot early, to learn how well the growth compresses
+	diskLastWarning = 88
+	diskFull        = 90 // new records are refused
+)
 
 // Slack is what the log's files take beyond its batches. It is also what a start may need, and so the size of the reserve.
 func (d Disk) Slack() int64 { return min(32*mib, d.Total/5) }
@@ -39,23 +44,43 @@ func (d Disk) Stretch() int64 { return min(d.Room()/10, gib) }
 // NextSnapshot is its size, if nothing that is new can be compressed.
 func (d Disk) NextSnapshot() int64 { return d.Snapshot + d.Growth }
 
-// Needed is the room with which the replica can go on for ever, if the state does not grow.
-func (d Disk) Needed() int64 { return 2 * (d.NextSnapshot() + d.Stretch() + d.Slack()) }
+// likelySnapshot is its size, if what is new compresses as well as the rest did.
+func (d Disk) likelySnapshot() int64 {
+	if held := d.State - d.Growth; d.Snapshot > 0 && held > d.Snapshot {
+		return int64(float64(d.State) / float64(held) * float64(d.Snapshot))
+	}
+	return d.NextSnapshot()
+}
+
+// roomFor returns the room with which a replica can go on for ever, writing snapshots of some size.
+func (d Disk) roomFor(snapshot int64) int64 { return 2 * (snapshot + d.Stretch() + d.Slack()) }
+
+// Needed is the room that the replica is likely to need, if the state does not grow.
+func (d Disk) Needed() int64 { return d.roomFor(d.likelySnapshot()) }
+
+// spare returns what is sure to be left over of some percentage of its room. It may be negative.
+func (d Disk) spare(percent int64) int64 { return d.Room()*percent/100 - d.roomFor(d.NextSnapshot()) }
+
+// Unsure reports whether new records may soon be refused, for growth that a snapshot might show to take much less room.
+func (d Disk) Unsure() bool { return d.spare(diskUnsure) < 0 && d.Growth > d.Room()/50 }
+
+// SnapshotFits reports whether the next one could be written now.
+func (d Disk) SnapshotFits() bool { return d.Free+d.Reserve >= d.NextSnapshot()+d.Floor() }
 
 // Percent says how much of its room the replica needs.
 func (d Disk) Percent() int64 { return 100 * d.Needed() / max(d.Room(), 1) }
 
 // LogFits returns how long the log may be when a snapshot begins.
-func (d Disk) LogFits() int64 { return max(d.Room()-d.Needed()+d.Stretch(), 0) }
+func (d Disk) LogFits() int64 { return max(d.spare(100)+d.Stretch(), 0) }
 
 // ForNewRecords returns by how much the state may grow until new records are refused. It may be negative.
-func (d Disk) ForNewRecords() int64 { return (d.Room()*diskFull/100 - d.Needed()) / 2 }
+func (d Disk) ForNewRecords() int64 { return d.spare(diskFull) / 2 }
 
 // ForGrowth returns by how much it may grow at all, which leaves the log only one stretch.
-func (d Disk) ForGrowth() int64 { return (d.Room() - d.Needed() + d.Stretch()) / 2 }
+func (d Disk) ForGrowth() int64 { return (d.spare(100) + d.Stretch()) / 2 }
 
 // Outgrown reports whether the next snapshot would not fit even beside an empty log. Refusing growth no longer helps then.
-func (d Disk) Outgrown() bool { return d.Needed()-2*d.Stretch() > d.Room() }
+func (d Disk) Outgrown() bool { return d.spare(100)+2*d.Stretch() < 0 }
 
 // Exhausted reports whether the log is about to take the last of the room.
 func (d Disk) Exhausted() bool {
@@ -71,7 +96,8 @@ func (d Disk) Tight() bool { return d.Total > 0 && (d.ForNewRecords() < 256*mib 
 // Alarm is empty while there is room.
 func (d Disk) Alarm() string {
 	nearlyFull, awaitsArchive := d.Free < min(d.Total/20, 512*mib), d.Unarchived > d.forArchives()/2
-	if d.Percent() < diskAlarm && !nearlyFull && !awaitsArchive {
+	mayNeedMore := d.Percent() < diskAlarm && d.spare(diskLastWarning) < 0
+	if d.Percent() < diskAlarm && !mayNeedMore && !nearlyFull && !awaitsArchive {
 		return ""
 	}
 	consequence := fmt.Sprintf("New records are refused from %d%%", diskFull)
@@ -80,6 +106,8 @@ func (d Disk) Alarm() string {
 	} else if awaitsArchive {
 		consequence = fmt.Sprintf("It also keeps %d MiB of log that an archive lacks, and calls are refused from %d MiB, until `rulebook archive` catches up or is retired",
 			d.Unarchived/mib, d.forArchives()/mib)
+	} else if mayNeedMore {
+		consequence += fmt.Sprintf(", and for that the newest %d MiB of the state count uncompressed, until a snapshot holds them", d.Growth/mib)
 	}
 	return fmt.Sprintf("its disk is short of room: two snapshots and the log need %d MiB, which is %d%% of the %d MiB that it can use, and %d MiB are free. "+
 		"%s. Enlarge the volume, or remove other files from it", d.Needed()/mib, d.Percent(), d.Room()/mib, d.Free/mib, consequence)

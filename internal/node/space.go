@@ -43,13 +43,14 @@ func (n *Node) watchDisk(ctx context.Context, last status.Disk) {
 			return
 		case <-time.After(wait):
 		}
+		snapshot := n.disk.Snapshot().Index
 		space := n.disk.Space()
 		// A file that is being removed may be neither listed nor free yet, so a loss of room must show twice.
 		doubtful := space.Room() < last.Room()-last.Stretch()/8
-		if last, wait = space, shortestGap; doubtful {
+		if last, wait = space, shortestGap; doubtful || snapshot != n.disk.Snapshot().Index {
 			continue
 		}
-		n.events.put(func() { n.replica.NoteSpace(space) })
+		n.events.put(func() { n.replica.NoteSpace(space, snapshot) })
 		switch {
 		case !errors.Is(n.disk.Failure(), consensus.ErrFull):
 			n.disk.KeepReserve(space)

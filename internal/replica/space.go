@@ -16,9 +16,9 @@ import (
 // ceilingTicks is the least time between two changes of the ceiling.
 const ceilingTicks = 50
 
-// NoteSpace takes a measurement of the disk.
-func (r *Replica) NoteSpace(space status.Disk) {
-	r.keeper.NoteSpace(space)
+// NoteSpace takes a measurement of the disk, and the batch of the snapshot that it counts.
+func (r *Replica) NoteSpace(space status.Disk, snapshot uint64) {
+	r.keeper.NoteSpace(space, snapshot)
 	r.warn(&r.shortOfDisk, "short of disk", r.diskAlarm())
 }
 

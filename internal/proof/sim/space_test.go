@@ -34,7 +34,7 @@ func (h *host) measure(v volume) {
 		d.Log += int64(len(e.GetData())) + 48
 	}
 	d.Free = max(v.total-v.others-d.Snapshot-d.Log, 0)
-	h.boot.replica.NoteSpace(d)
+	h.boot.replica.NoteSpace(d, h.disk.meta.Index)
 }
 
 // mountVolumes returns the hosts' volumes, for a test to change. A host with none has plenty of room.

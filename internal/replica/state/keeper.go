@@ -140,8 +140,8 @@ type Keeper struct {
 	sourceless    bool
 	shortcut      shortcut
 
-	space        status.Disk
-	measuredSize uint64 // of the state in the snapshot that space counts
+	space    status.Disk
+	measured sizeAt // the snapshot that space counts
 
 	Snapshots *Snapshots
 	Forks     *Forks
@@ -278,8 +278,8 @@ func (k *Keeper) load() {
 			l.Log.Info("snapshot loaded", "index", meta.Command, "version", meta.Version, "took", l.Elapsed()-began)
 			k.phase, k.Forks.pastFork = Live, 0
 			k.Trimmer.released = 0
-			k.Snapshots.size = k.cfg.Applier.Head().Usage.Size()
-			k.measuredSize = k.Snapshots.size
+			k.Snapshots.stored = sizeAt{meta.Index, k.cfg.Applier.Head().Usage.Size()}
+			k.measured = k.Snapshots.stored
 			k.Snapshots.backlog.age, k.Snapshots.backlog.work = 0, 0
 			k.cfg.OnLoaded(r.Staged)
 		}

@@ -10,8 +10,23 @@ import (
 // hurryAfter is the least time from one snapshot to the next, however short of room the log is.
 const hurryAfter = 200 * time.Millisecond
 
-// NoteSpace takes a measurement of the disk.
-func (k *Keeper) NoteSpace(space status.Disk) { k.space, k.measuredSize = space, k.Snapshots.size }
+// sizeAt is the size of the state after a batch.
+type sizeAt struct{ index, bytes uint64 }
+
+// NoteSpace takes a measurement of the disk, and the batch of the snapshot that it counts. Growth must be reckoned from that very one,
+// or it would count twice: a new file is the latest for seconds before the loop hears of it, while the old one is removed.
+func (k *Keeper) NoteSpace(space status.Disk, snapshot uint64) {
+	k.space = space
+	switch s := k.Snapshots; {
+	case snapshot == s.stored.index:
+		k.measured = s.stored
+	case snapshot == s.begun.index:
+		k.measured = s.begun
+	case k.Live() && (snapshot != k.measured.index || snapshot >= k.cfg.Applier.Head().Index):
+		// It was copied for being ahead of this state, and so holds all of that.
+		k.measured = sizeAt{snapshot, k.cfg.Applier.Head().Usage.Size()}
+	}
+}
 
 // Space returns the last one, with the present size of the state. It is zero if there was none.
 func (k *Keeper) Space() status.Disk {
@@ -22,7 +37,7 @@ func (k *Keeper) Space() status.Disk {
 	space.Unarchived = int64(k.Trimmer.unarchived)
 	if k.Live() {
 		space.State = int64(k.cfg.Applier.Head().Usage.Size())
-		space.Growth = max(space.State-int64(k.measuredSize), 0)
+		space.Growth = max(space.State-int64(k.measured.bytes), 0)
 	}
 	return space
 }
@@ -71,5 +86,15 @@ func (s *Snapshots) pressed() bool {
 		return false
 	}
 	space := k.Space()
-	return k.Trimmer.after(s.onDisk.Index) > uint64(space.Stretch()/2) && space.Free+space.Reserve >= space.NextSnapshot()+space.Floor()
+	return k.Trimmer.after(s.onDisk.Index) > uint64(space.Stretch()/2) && space.SnapshotFits()
+}
+
+// unsure reports whether a snapshot before its turn could keep new records from being refused, by showing how little room they take.
+func (s *Snapshots) unsure() bool {
+	k := s.keeper
+	if s.alarm != "" || s.backlog.age < max(hurryAfter, s.backlog.writing) || k.measured.index != s.onDisk.Index {
+		return false
+	}
+	space := k.Space()
+	return space.Unsure() && space.SnapshotFits()
 }

@@ -39,7 +39,7 @@ func TestALogThatDoesNotFitIsShedAndThenAsksForASnapshot(t *testing.T) {
 		pressed bool
 	}{{100, 0, false}, {343, 150, false}, {400, snapshot, true}, {450, snapshot, false}} {
 		held := int64(batches - c.base)
-		k.NoteSpace(status.Disk{Total: 1000 * mib, Snapshot: c.file * mib, Log: held * mib, Free: (1000 - c.file - held) * mib})
+		k.NoteSpace(status.Disk{Total: 1000 * mib, Snapshot: c.file * mib, Log: held * mib, Free: (1000 - c.file - held) * mib}, snapshot)
 		k.Trimmer.shed(batches)
 		if log.base != c.base || k.Snapshots.pressed() != c.pressed {
 			t.Errorf("beside a snapshot of %d MiB, the log begins after %d, and asks for another: %v", c.file, log.base, k.Snapshots.pressed())
