@@ -104,6 +104,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One replica's `gone` ended the exporter, although others had the writes](gone-while-a-replica-is-away.md)
 - [Grants lost their cover in the upgrade from release 1.1.0](grants-lose-cover-across-upgrade.md)
 - [In four ways, a grant of Lanterna's that was used in time went unpaid](grants-lose-their-cover.md)
+- [A roomy disk refused new records while an old snapshot was removed](growth-counts-twice-against-the-disk.md)
 - [While the quota of long receipts was full, one event made the gateway refuse every session](gy-full-event-quota-refuses-all-sessions.md)
 - [A Diameter grant is charged in another unit](gy-grant-is-charged-in-another-unit.md)
 - [Two services of one rating group were granted the same money twice](gy-grants-exceed-balance-in-one-rating-group.md)
