@@ -50,6 +50,25 @@ The 13 calls for chance and the 64 opinions keep the 81 calls that rules which d
 Nothing runs twice until declines rise. Then each block with an opinion starts an instance, which took 0.8 ms at the median and 1.6 at worst, on a busy core. It is closed with the block, so no program has a new lifetime.
 After an acquittal the method's calls must double, so a rush that lasts a whole probation gets 448 opinions. We did not measure the tail of waits during one.
 
+## The verdicts
+
+These are the verdicts on the calls of every workload in [workloads](../workloads). The two rushes under the same layout run Lanterna's rules, and the rest its model.
+
+| The new version | Layout | Failed its probation |
+|---|---|--:|
+| Is sound | Either | 0 of 1,906 |
+| Is sound, and half of the accounts run empty at that moment | Same | 0 of 642 |
+| | New | 0 of 1,906 |
+| Is sound, and all of them do | Same | 0 of 642 |
+| | New | 20 of 1,906 |
+| Declines every charge | Either | 1,906 of 1,906 |
+| Declines half of them | Same | 1,906 of 1,906 |
+| Fails every call of 1% of the accounts | Either | 1,906 of 1,906 |
+| Fails only their charges | Either | 1,488 of 1,906 |
+| Fails one call in a thousand | Either | 0 of 1,906 |
+
+    go test ./internal/proof/replay -v -timeout 30m -run 'TestTheUsualLimitsOnTheWorkloads|TestARush' -probation.calls 500000
+
 ## One caller
 
 A decline needs no bug: anyone can name an account that does not exist. We weighed these, and built only the last:

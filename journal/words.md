@@ -39,3 +39,20 @@ These stay, although each has a fault:
 - **Cue** and **scene** are left from the play. `Cue` is an RPC.
 - **Window**, **gap**, **mark**, **tally** and **vitals** each mean different things in different packages, where the package's name tells them apart.
 - **Shelf**, **loan**, **lobby**, **inquest** and **wish** are metaphors, but each is used within one package and is explained where it is declared.
+
+## A manual again, for 1.3.0
+
+Each fix had added its exception to a page, usually where the feature was introduced. By 1.3.0 the API's page explained surrogate pairs before errors, and the rehearsal's had no example of a plan.
+So each page now gives the common task first, then an example, and then the limits.
+
+| Page | Words before | After | What went |
+|---|--:|--:|---|
+| [The API](../docs/api.md) | 4,400 | 3,100 | The Go client's timings, and fields that the `.proto` documents |
+| [The drill](../docs/drill.md) | 4,400 | 2,700 | How it is built, flags that its help lists, and minor figures, which are now explained where they are declared |
+| [After an upgrade](../docs/after-an-upgrade.md) | 2,600 | 2,000 | Probation's allowances for chance. Its measured verdicts moved to [their entry](watching-declines.md#the-verdicts) |
+| [Rehearsal](../docs/rehearsal.md) | 2,300 | 1,700 | What the plan says for itself |
+| [Guarantees](../docs/guarantees.md) | 5,600 | 5,600 | Nothing |
+
+We aimed at two thirds for each, and the guarantees missed that altogether. Nearly every sentence there is a promise or a limit with its test.
+Moving the limits to each feature's page would have shortened it, but would have left no one place in which to judge the product. So it now opens with the six limits that every deployment must plan for,
+and those that concern only older levels and releases stand apart at the end.
