@@ -93,7 +93,7 @@ func (c *Client) enterHistory(l *link, history string) {
 		return
 	}
 	c.descriptions.mu.Lock()
-	c.descriptions.known.Store(l.descriptions.known.Load())
+	c.descriptions.known.Store(new(l.descriptions.all())) // a new pointer, so that start notices a change there and back
 	c.descriptions.mu.Unlock()
 	for _, k := range c.calls {
 		if k.outdated = true; k.state != preparing && k.state != sent { // those, once that is over
@@ -232,6 +232,7 @@ func (c *Client) fetch(ctx context.Context, rpc api.RulebookClient, version uint
 }
 
 // askForDescription keeps the reply. It asks again if the history has changed meanwhile, since that may describe lost rules.
+// The same replica will do, since it first orders a ping, which it cannot in a lost history.
 func (c *Client) askForDescription(ctx context.Context, rpc api.RulebookClient, request *api.DescribeRequest) (*Description, uint32, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -243,7 +244,7 @@ func (c *Client) askForDescription(ctx context.Context, rpc api.RulebookClient, 
 		if err != nil {
 			return nil, 0, err
 		}
-		if history == "" || history == c.history {
+		if history == c.history {
 			version := cmp.Or(request.Version, reply.Version)
 			description, err := c.descriptions.add(version, reply.Encoded)
 			return description, version, err
