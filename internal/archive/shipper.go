@@ -44,6 +44,7 @@ type shipper struct {
 	patience time.Duration
 	quiet    time.Time // since when it has read no command, or zero
 	missed   time.Time // since when most voters have lacked the next batch, or zero
+	quorate  time.Time // when it first found most voters serving, if it had to wait for others
 	parsed   wire.Batch
 }
 
@@ -223,10 +224,20 @@ func (s *shipper) open(ctx context.Context) (*Archive, error) {
 	case !there && remembered:
 		return nil, fmt.Errorf("%s holds no archive, although the cluster has one there. Mount it, or put it back. "+
 			"If it is gone for good, an operator must run `rulebook archive --retire --to %[1]s`, and a new one then begins", s.Store)
-	case !there && !all:
+	case !there && !all && !s.hasWaitedEnough():
 		return nil, errUnheard
 	}
 	return claim(ctx, s.Store, best[0].Cluster)
+}
+
+// hasWaitedEnough reports whether a new archive may begin without the replicas that are unheard.
+// An archiver reports to every voter, and they tell each other, so a majority that serves knows of any archive that has run for a moment.
+func (s *shipper) hasWaitedEnough() bool {
+	grace, majority := s.sources.grace()
+	if majority && s.quorate.IsZero() {
+		s.quorate = time.Now()
+	}
+	return majority && time.Since(s.quorate) >= grace
 }
 
 // gather adds to the draft until it is due.

@@ -26,6 +26,8 @@ const (
 	awaitReturn = time.Minute
 	// Round trips within this of each other count as the same.
 	sameSite = 5 * time.Millisecond
+	// Once a majority serves, the other replicas get leastGrace to answer, and graceFactor times as long as its slowest first answer took.
+	leastGrace, graceFactor = 400 * time.Millisecond, 3
 )
 
 // sources keeps every replica told of the archive's progress, so that each holds on to the log that
@@ -49,7 +51,10 @@ type source struct {
 	err       error         // errUnheard, until it has first replied or failed
 	servedAt  time.Time     // when it last said that it serves
 	roundTrip time.Duration // the least so far
+	firstTook time.Duration // its first reply, with the handshake
 }
+
+func (r *source) votes() bool { return !r.Observer && r.Role != status.Observer }
 
 // watch runs until ctx ends, or the credentials are refused. It follows the changes of voters.
 func (s *sources) watch(ctx context.Context) error {
@@ -113,6 +118,7 @@ func (s *sources) keepTold(ctx context.Context, to *source) error {
 		if to.client, to.err = c, err; err == nil {
 			took := time.Since(began)
 			to.ReleasedLog, to.roundTrip = log, min(cmp.Or(to.roundTrip, took), took)
+			to.firstTook = cmp.Or(to.firstTook, took)
 		} else if refusal != nil && slices.Contains([]string{api.CodeRemembered, api.CodeJoining, api.CodeHalted}, refusal.Code) {
 			to.Remembers = refusal.Code == api.CodeRemembered
 		}
@@ -143,14 +149,13 @@ func (s *sources) mayGiveUp(after uint64, dropper string, since time.Time) error
 	var votersMayHave []string
 	var anyMayHave bool
 	for name, r := range s.byName {
-		votes := !r.Observer && r.Role != status.Observer
-		if votes {
+		if r.votes() {
 			voters++
 		}
 		if name == dropper || r.Base > after {
 			continue
 		}
-		if anyMayHave = true; votes {
+		if anyMayHave = true; r.votes() {
 			votersMayHave = append(votersMayHave, name)
 		}
 		if time.Since(r.servedAt) < awaitReturn {
@@ -178,6 +183,25 @@ func (s *sources) remembered() bool {
 		}
 	}
 	return false
+}
+
+// grace reports whether most voters serve, and how much longer the replicas that are unheard are then worth waiting for.
+func (s *sources) grace() (wait time.Duration, majority bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var voters, serving int
+	var slowest time.Duration
+	for _, r := range s.byName {
+		if !r.votes() {
+			continue
+		}
+		voters++
+		if r.err == nil && r.Serving {
+			serving++
+			slowest = max(slowest, r.firstTook)
+		}
+	}
+	return leastGrace + graceFactor*slowest, 2*serving > voters
 }
 
 // serving returns the replicas that serve and keep up, best first: observers spare the voters, followers spare

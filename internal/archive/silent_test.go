@@ -1,0 +1,59 @@
+package archive
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/client"
+)
+
+// No request to the silent voter times out while the test lasts.
+func TestANewArchiveBeginsBesideASilentVoter(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a", "b", "c")
+	silent := l.config.Replicas[0].Name
+	l.config.Timeout = time.Hour
+	l.config.Dial = func(ctx context.Context, to client.Replica) (net.Conn, error) {
+		if to.Name == silent {
+			<-t.Context().Done()
+			return nil, t.Context().Err()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", to.Address)
+	}
+	stop := l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
+	index := l.add(t, 1)[0].Index
+	stop()
+	if held := wantSound(t, l.dir, 1).Stretches[0].Last.Index; held < index {
+		t.Errorf("the archive ends at index %d, before %d", held, index)
+	}
+}
+
+func TestANewArchiveAwaitsAMajorityAndThenAMomentMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas := &sources{byName: map[string]*source{"a": {err: errUnheard}, "b": {err: errUnheard}, "c": {err: errUnheard}}}
+		s := &shipper{archiver: &archiver{Config: Config{Store: folder(t, t.TempDir())}, sources: replicas}}
+		serve := func(name string, role status.Role) {
+			replicas.byName[name] = &source{ReleasedLog: client.ReleasedLog{Cluster: "ours", Serving: true, Role: role}, firstTook: 100 * time.Millisecond}
+		}
+		wantAfter := func(wait time.Duration, want error) {
+			t.Helper()
+			time.Sleep(wait)
+			if _, err := s.open(t.Context()); err != want {
+				t.Fatalf("after %v more it got %v, and not %v", wait, err, want)
+			}
+		}
+		serve("a", status.Leader)
+		serve("o1", status.Observer)
+		serve("o2", status.Observer)
+		wantAfter(0, errUnheard)
+		wantAfter(time.Hour, errUnheard)
+		serve("b", status.Follower)
+		wantAfter(0, errUnheard)
+		wantAfter(699*time.Millisecond, errUnheard)
+		wantAfter(time.Millisecond, nil)
+	})
+}
