@@ -45,7 +45,8 @@ type UpgradeOptions struct {
 	// Probation replaces the usual terms, by which 100 of the first 10,000 calls may fail.
 	Probation *Terms
 	// ExpectRise names methods that are meant to decline or fail more calls than before. From format level 4 on,
-	// a jump in any other method's share of those fails the probation. See docs/after-an-upgrade.md.
+	// a jump in any other method's share of those fails the probation. It is off because such a jump is usually a bug.
+	// Set it for rules that are stricter on purpose. See docs/after-an-upgrade.md and journal/watching-declines.md.
 	ExpectRise []string
 	// At, unless zero, only schedules the activation, for this time on the cluster's clock.
 	// If the time passes before the module is compiled, the upgrade fails with time_passed.

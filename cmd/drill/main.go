@@ -165,13 +165,17 @@ type runCommand struct {
 	resultFlags
 	// KeepLogs leaves evidence of a run that passed. It is off because the logs would pile up.
 	// Set it to trace a slow window. Its gain was not measured. See journal/drill-checks.md.
-	KeepLogs    bool          `help:"Keep the replicas' logs even if all goes well."`
-	Voters      int           `default:"7" enum:"1,3,7,9" help:"Start this many voters: 1 with no distances, or 3, 7 or 9 in three sites."`
-	Source      string        `placeholder:"DIR" help:"Build rulebook, the rules and the gateways from this checkout, such as an older release's, and not from the drill's own."`
-	Timeout     time.Duration `placeholder:"TIME" help:"Have the Go clients give up a command after this long, such as 1s, and not a minute. That is then counted, and is no violation."`
-	Observers   uint          `help:"Start this many observers too. Clients use them as they do voters."`
-	Cores       uint          `xor:"cores" placeholder:"N" help:"Pin each replica to N cores, as on a small machine. Needs taskset."`
-	SharedCores uint          `xor:"cores" placeholder:"N" help:"Pin all replicas to the same N cores, and the drill to the rest. Needs taskset."`
+	KeepLogs bool   `help:"Keep the replicas' logs even if all goes well."`
+	Voters   int    `default:"7" enum:"1,3,7,9" help:"Start this many voters: 1 with no distances, or 3, 7 or 9 in three sites."`
+	Source   string `placeholder:"DIR" help:"Build rulebook, the rules and the gateways from this checkout, such as an older release's, and not from the drill's own."`
+	// Timeout shows what impatient callers would get. It is off because a command that is given up may leave its account unchecked.
+	// Set it to measure overload as such callers see it. It gains no speed. See journal/surges-and-shares.md.
+	Timeout   time.Duration `placeholder:"TIME" help:"Have the Go clients give up a command after this long, such as 1s, and not a minute. That is then counted, and is no violation."`
+	Observers uint          `help:"Start this many observers too. Clients use them as they do voters."`
+	Cores     uint          `xor:"cores" placeholder:"N" help:"Pin each replica to N cores, as on a small machine. Needs taskset."`
+	// SharedCores keeps the load from taking the replicas' cores. It is off because either side may then be short while the other idles.
+	// Set it to measure what a given number of cores can do. Its gain was not measured. See journal/the-gains-together.md.
+	SharedCores uint `xor:"cores" placeholder:"N" help:"Pin all replicas to the same N cores, and the drill to the rest. Needs taskset."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {

@@ -17,8 +17,12 @@ type jobCommand struct {
 	Name      string `arg:"" optional:"" help:"One of the jobs that rulebook describe lists. Without it, the jobs so far are listed."`
 	Arguments string `arg:"" optional:"" name:"json" default:"{}" help:"Its arguments as a JSON object, or - to read them from standard input."`
 	ID        string `placeholder:"ID" help:"Your name for this run. The cluster keeps it for ever, and starts no second job under it."`
-	DryRun    bool   `help:"Say what the job would do, and change nothing."`
-	NoWait    bool   `help:"Return once the job has started."`
+	// DryRun shows what a job would do to the live rows, and changes nothing. It is off because the command is meant to run the job.
+	// Set it to review a job beforehand. Its gain was not measured. See journal/steps-from-outside.md.
+	DryRun bool `help:"Say what the job would do, and change nothing."`
+	// NoWait frees the terminal during a long job. It is off because the exit code would then not say how the job ended.
+	// Set it if you will follow the job with `rulebook job`. It gains no speed. See journal/steps-from-outside.md.
+	NoWait bool `help:"Return once the job has started."`
 	consent
 	target
 }

@@ -17,9 +17,11 @@ import (
 
 // probation is the flags that set a new version's.
 type probation struct {
-	ProbationCalls   uint32   `default:"10000" placeholder:"N" help:"How many calls the probation lasts (default ${default})."`
-	ProbationPercent float64  `default:"1" placeholder:"P" help:"If more than this share of them fail, the previous rules return (default ${default})."`
-	ExpectRise       []string `placeholder:"METHOD" help:"These methods are meant to decline or fail more calls than before, so that does not bring the previous rules back."`
+	ProbationCalls   uint32  `default:"10000" placeholder:"N" help:"How many calls the probation lasts (default ${default})."`
+	ProbationPercent float64 `default:"1" placeholder:"P" help:"If more than this share of them fail, the previous rules return (default ${default})."`
+	// ExpectRise lets stricter rules pass their probation. It is off because a jump in declines is usually a bug.
+	// Set it for each method that the new rules make stricter on purpose. Its gain was not measured. See journal/watching-declines.md.
+	ExpectRise []string `placeholder:"METHOD" help:"These methods are meant to decline or fail more calls than before, so that does not bring the previous rules back."`
 	// NoProbation keeps failing calls from undoing an upgrade. It is off because a faulty version would then stay until an operator acts.
 	// Set it if many calls fail under any version. Its gain was not measured. See journal/probation.md and journal/bugs/caller-undoes-an-upgrade.md.
 	NoProbation bool `help:"Keep the new version however many calls fail or are declined."`

@@ -22,7 +22,8 @@ func Sheet(name, file string) Option {
 	return func(o *options) { o.sheets.Files[name] = file }
 }
 
-// KeepOld keeps the rows that an upgrade converts, for sdk.Former.
+// KeepOld keeps the rows that an upgrade converts, for sdk.Former. It is off because it is so in a cluster.
+// Set it to test rules that mend a wrong rewrite. See journal/steps-from-outside.md.
 func KeepOld() Option {
 	return func(o *options) { o.keepOld = true }
 }

@@ -27,7 +27,9 @@ import (
 var (
 	bin       string // holds the programs under test
 	asShipped bool   // they are built as a user would build them, with no cache of modules and machine code
-	racing    = os.Getenv("RULEBOOK_TEST_RACE") != ""
+	// racing finds data races in real replicas. It is off because it makes every script far slower.
+	// Set it after a change to what goroutines share, as CI does for some scripts. See journal/a-faster-ci.md.
+	racing = os.Getenv("RULEBOOK_TEST_RACE") != ""
 )
 
 // root is the repository.
@@ -161,7 +163,8 @@ const scriptPorts = 10
 
 // claimPorts finds a hundred ports below those that systems hand out by
 // themselves. Listening on the last keeps other scripts away from the rest.
-// So the hundreds are also the queue for the scripts of all packages. $RULEBOOK_TEST_SCRIPTS makes it narrower.
+// So the hundreds are also the queue for the scripts of all packages. $RULEBOOK_TEST_SCRIPTS makes it narrower,
+// which keeps them from starving each other. It is off because the right width depends on the cores. Set it to run many packages at once. See journal/a-faster-ci.md.
 func claimPorts() (first int, claim net.Listener) {
 	hundreds := 70
 	if most, _ := strconv.Atoi(os.Getenv("RULEBOOK_TEST_SCRIPTS")); most > 0 {

@@ -22,11 +22,13 @@ type options struct {
 	Subscriber string `arg:"" help:"A phone number, without its +, or imsi: and an IMSI."`
 	Service    string `arg:"" enum:"data,voice,sms" help:"One of ${enum}, counted in octets, seconds or messages."`
 
-	Session string        `required:"" placeholder:"ID" help:"The Session-Id."`
-	Number  uint32        `placeholder:"N" help:"The CC-Request-Number, which starts at 0 in each session."`
-	Used    int64         `placeholder:"N" help:"What was used since the last request."`
-	Want    int64         `placeholder:"N" help:"What is wanted next."`
-	Made    date          `xor:"date" placeholder:"TIME" help:"The Event-Timestamp: now, or a time such as 2027-01-05T12:00:00Z, which a copy must repeat. A gateway needs one for an event. The default is now for an initial request, and otherwise none."`
+	Session string `required:"" placeholder:"ID" help:"The Session-Id."`
+	Number  uint32 `placeholder:"N" help:"The CC-Request-Number, which starts at 0 in each session."`
+	Used    int64  `placeholder:"N" help:"What was used since the last request."`
+	Want    int64  `placeholder:"N" help:"What is wanted next."`
+	Made    date   `xor:"date" placeholder:"TIME" help:"The Event-Timestamp: now, or a time such as 2027-01-05T12:00:00Z, which a copy must repeat. A gateway needs one for an event. The default is now for an initial request, and otherwise none."`
+	// Undated plays a network that sends no dates. It is off because a gateway refuses such an initial request.
+	// Set it to see that refusal, or to try a gateway's --accept-undated. See journal/gateway-units-and-dates.md.
 	Undated bool          `xor:"date" help:"Send no Event-Timestamp, even in an initial request."`
 	Gateway string        `default:"127.0.0.1:3868" placeholder:"HOST:PORT" help:"Where to send it, over plain TCP (default ${default})."`
 	Host    string        `default:"ccr.lanterna.example" placeholder:"NAME" help:"The Origin-Host (default ${default})."`
