@@ -6,6 +6,9 @@
 //	last.backup   a snapshot of the state at the end of that log, or near it
 //	digests.txt   what each batch of the log led to
 //	packets.txt   one of each message between replicas
+//	archive/      from level 4 on, an archive of the same cluster, and in feed.jsonl some of its feed
+//
+// The archives of the earlier levels are in cmd/rulebook/testdata/stored.
 //
 // The tests fail if this binary reads, runs, hashes or writes any of it in another way. The cure is never to
 // record a released level again. Make the change part of a new level, as docs/levels.md says, and record that one:

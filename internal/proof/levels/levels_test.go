@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/proof/story"
@@ -29,7 +31,7 @@ import (
 var record = flag.Int("record", 0, "record the fixtures of this level, which must have none")
 
 // unreleased is the level that is being written, or 0.
-const unreleased = 4
+const unreleased = 0
 
 func TestMain(m *testing.M) { story.Main(m) }
 
@@ -48,6 +50,9 @@ func TestReleasedLevelsAreUnchanged(t *testing.T) {
 	}
 }
 
+// Digests show that the bytes are read as they were written. This shows that they still mean the same to a user.
+func TestTheCommandsReadLevel4(t *testing.T) { runScript(t, 4, "testdata/reading-4.txtar") }
+
 func folder(level int, names ...string) string {
 	return filepath.Join("testdata", fmt.Sprint("level-", level), filepath.Join(names...))
 }
@@ -61,15 +66,19 @@ func check(t *testing.T, err error) {
 
 // recordDisk runs a level's script on a real cluster, which leaves its files in $FIXTURES.
 func recordDisk(t *testing.T, level int) {
+	check(t, os.Mkdir(folder(level), 0o755)) // which fails for a level that has been recorded
+	if !t.Run("record", func(t *testing.T) { runScript(t, level, folder(level)+".txtar") }) {
+		t.FailNow()
+	}
+}
+
+func runScript(t *testing.T, level int, script string) {
 	fixtures, err := filepath.Abs(folder(level))
 	check(t, err)
-	check(t, os.Mkdir(fixtures, 0o755)) // which fails for a level that has been recorded
-	t.Run("record", func(t *testing.T) {
-		story.Run(t, testscript.Params{Files: []string{folder(level) + ".txtar"}, Setup: func(env *testscript.Env) error {
-			env.Setenv("FIXTURES", fixtures)
-			return nil
-		}})
-	})
+	story.Run(t, testscript.Params{Files: []string{script}, Setup: func(env *testscript.Env) error {
+		env.Setenv("FIXTURES", fixtures)
+		return nil
+	}})
 }
 
 func compare(t *testing.T, level int, name, got string) {
@@ -110,8 +119,8 @@ func replay(t *testing.T, level int) string {
 	metBackup := false
 	for _, e := range entries {
 		batch, before := consensus.Batch{Position: consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}, Data: e.GetData()}, state.Index()
-		if roll := consensus.PackedRoll(batch.Data); consensus.IsRoll(batch.Data) && roll.Unpack(0).Pack() != roll {
-			t.Errorf("the roll %x is now written as %x", roll, roll.Unpack(0).Pack())
+		if consensus.IsRoll(batch.Data) {
+			describeRoll(t, &text, consensus.PackedRoll(batch.Data))
 		}
 		var kinds []string
 		_, err := state.Run([]consensus.Batch{batch}, node.End, func(encoded []byte, r *machine.Receipt) {
@@ -124,6 +133,12 @@ func replay(t *testing.T, level int) string {
 		if m := state.Machine(); state.Index() > before {
 			fmt.Fprintf(&text, "index %d: level %d, version %d, chain %x, digest %v, header %.8x, after %.60s\n",
 				m.Index(), m.Catalog().Level, m.Catalog().Active().Number, m.Chain(), m.Digest(), headerOf(t, m), strings.Join(kinds, " "))
+			if c := m.Catalog().Ceiling; slices.Contains(kinds, "ceiling") { // it refuses no call here, so no hash shows which part is which
+				fmt.Fprintf(&text, "ceiling: new records %d, records %d, receipts %d, long ones %d\n", c.NewRecords, c.Records, c.Receipts, c.LongReceipts)
+			}
+			if slices.ContainsFunc(kinds, steers) {
+				readBack(t, m)
+			}
 			metBackup = metBackup || m.Digest() == backup.Machine().Digest()
 		}
 	}
@@ -131,6 +146,18 @@ func replay(t *testing.T, level int) string {
 		t.Error("the log never leads to the state in the backup")
 	}
 	return text.String()
+}
+
+func describeRoll(t *testing.T, text io.Writer, packed consensus.PackedRoll) {
+	roll := packed.Unpack(0)
+	if roll.Pack() != packed {
+		t.Errorf("the roll %x is now written as %x", packed, roll.Pack())
+	}
+	for _, seat := range roll.Seats {
+		if seat.Overdue {
+			fmt.Fprintf(text, "batch %d: voter %d is overdue\n", roll.Index, seat.Voter)
+		}
+	}
 }
 
 func openCopy(t *testing.T, original string) *storage.Disk {
@@ -159,15 +186,36 @@ func openBackup(t *testing.T, path string) *node.Replay {
 	return state
 }
 
-// headerOf hashes the first line and the header of the snapshot that a machine would write. The modules
-// before the header may be compressed in any way, and the records after it may come in any order.
-func headerOf(t *testing.T, m *machine.Machine) [sha256.Size]byte {
+// steers leaves out the most frequent kinds of command, after which readBack would only cost time.
+func steers(kind string) bool {
+	return !strings.HasPrefix(kind, "call") && !slices.Contains([]string{"ping", "stage", "ready", "sweep"}, kind)
+}
+
+func snapshotOf(t *testing.T, m *machine.Machine) io.Reader {
 	var written bytes.Buffer
 	snapshot := m.Snapshot()
 	defer snapshot.Close()
 	_, err := snapshot.WriteTo(&written)
 	check(t, err)
-	r := bufio.NewReader(&written)
+	return &written
+}
+
+// readBack holds the reader of snapshots to a state that no fixture stores. The recorded hashes hold the writer.
+func readBack(t *testing.T, m *machine.Machine) {
+	listing, err := machine.OpenListing(snapshotOf(t, m))
+	if err == nil {
+		defer listing.Close()
+		err = listing.Read(func([]table.Record) error { return nil })
+	}
+	if err != nil {
+		t.Fatalf("the state at index %d is not read as it was written: %v", m.Index(), err)
+	}
+}
+
+// headerOf hashes the first line and the header of the snapshot that a machine would write. The modules
+// before the header may be compressed in any way, and the records after it may come in any order.
+func headerOf(t *testing.T, m *machine.Machine) [sha256.Size]byte {
+	r := bufio.NewReader(snapshotOf(t, m))
 	line, err := r.ReadBytes('\n')
 	check(t, err)
 	next := func() []byte {

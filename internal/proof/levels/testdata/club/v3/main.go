@@ -1,0 +1,10 @@
+package main
+
+import (
+	"example.com/rulebook/internal/proof/levels/testdata/club"
+	"example.com/rulebook/sdk"
+)
+
+func init() { sdk.Register(club.Rules(3, "13")) }
+
+func main() {}
