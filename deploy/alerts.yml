@@ -1,5 +1,5 @@
 # Prometheus rules for one cluster, scraped as the job "rulebook".
-# docs/operating.md says what to do about each. "page" should wake someone.
+# "page" should wake someone, and docs/monitoring.md says what to do then.
 groups:
   - name: rulebook
     rules:

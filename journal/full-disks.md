@@ -7,7 +7,7 @@ We ran three voters on tmpfs volumes of 200 MiB. Release 1.2.0 took 2 million ac
 
 ## What was built
 
-A replica measures its disk, and `status.Disk` turns that into every threshold. [The runbook](../docs/operating.md#a-disk-that-runs-short) lists the steps.
+A replica measures its disk, and `status.Disk` turns that into every threshold. [The runbook](../docs/monitoring.md#a-disk-that-runs-short) lists the steps.
 
 **Refusing growth.** Only the state machine knows which calls add bytes. We weighed three ways, and built the last.
 

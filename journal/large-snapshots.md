@@ -78,7 +78,7 @@ The state's memory rose from 1,440 to 1,840 MiB, the larger layout included. The
 
 ## What is derived
 
-[docs/snapshots.md](../docs/snapshots.md) has the rules. We chose them so that next to nothing changes for 30 million accounts on seven voters of 8 cores, where the old constants had been measured.
+[docs/sizing.md](../docs/sizing.md#snapshots-and-the-log) has the rules. We chose them so that next to nothing changes for 30 million accounts on seven voters of 8 cores, where the old constants had been measured.
 
 **The period** goes by the time for which the machine has worked, and not by a count of commands, since that includes sweeps and holds for any rules. It errs high, because a replay has larger turns.
 The period is chosen afresh at each tick, as the longest whose next turn comes in time. So a change of period cannot put a snapshot off, and it needs no hysteresis.

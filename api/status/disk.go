@@ -5,7 +5,7 @@ import "fmt"
 const mib = 1 << 20
 
 // Disk says, in bytes, how a replica's data fits its volume. The zero value stands for one that is unknown.
-// docs/snapshots.md explains the sums.
+// docs/sizing.md says how large a disk should be.
 type Disk struct {
 	Total int64 `json:"total_bytes"`
 	// Free includes snapshots that are unfinished or replaced, since those give way to the log.

@@ -49,7 +49,7 @@ type kafkaCommand struct {
 }
 
 func (*kafkaCommand) Help() string {
-	return `It sends every write to a topic, at least once, keyed by the first key that the write touched. It runs until it is stopped, on any machine, and keeps nothing there: started again, it goes on from its cursor in Kafka. If the brokers lose writes, it sends those again. It needs credentials made with --read feed. docs/feed.md tells consumers how to drop repeats.
+	return `It sends every write to a topic, at least once, keyed by the first key that the write touched. It runs until it is stopped, on any machine, and keeps nothing there: started again, it goes on from its cursor in Kafka. If the brokers lose writes, it sends those again. It needs credentials made with --read feed. docs/kafka.md tells consumers how to drop repeats.
 
 	rulebook kafka --brokers kafka1:9092,kafka2:9092 --topic charges --credentials prod/billing
 	rulebook kafka --brokers kafka1:9092,kafka2:9092 --topic notices --events --credentials prod/billing

@@ -13,7 +13,7 @@ import (
 )
 
 // No order can rise across every change of history: a return needs one history's below the other's, and above it too.
-// So the exporter stops, and a consumer that sets its mark back, as docs/feed.md says, takes the writes that follow.
+// So the exporter stops, and a consumer that sets its mark back, as docs/kafka.md says, takes the writes that follow.
 func TestAConsumerThatSetsItsMarkBackTakesWritesThatAreLoggedEarlier(t *testing.T) {
 	for name, c := range map[string]struct{ lost, next client.FeedPart }{
 		"an override with a slow clock":    {part("old", write(8, 1), write(10, 60)), part("new", write(10, 2))},

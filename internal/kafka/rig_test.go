@@ -211,7 +211,7 @@ func (b *rig) records(n int) (records []*kgo.Record) {
 	return records
 }
 
-// wantWrites reads the topic as docs/feed.md tells consumers to, until it has taken each account's last write. It must have taken all.
+// wantWrites reads the topic as docs/kafka.md tells consumers to, until it has taken each account's last write. It must have taken all.
 func (b *rig) wantWrites(last uint64) (repeats int) {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Minute)

@@ -52,7 +52,7 @@ For the last two, only the exporter was built, and the tests supplied the eras.
 
 A consumer knows a repeat only because a write has the same `order` on every delivery. Say that it never sets a mark back, and that one key has a write *a*, which is sent.
 An override loses *a*, and the new history has a write *b* for that key. The consumer reverses *a* and must take *b*, so *b* must be above *a*.
-The operator then [goes back to the old history](../../docs/operating.md#after-an-override). The consumer reverses *b* and must take *a* again, so *a* must be above *b*. No order does both, whatever the clocks, the voters or the exporter know.
+The operator then [goes back to the old history](../../docs/recovery.md#after-an-override). The consumer reverses *b* and must take *a* again, so *a* must be above *b*. No order does both, whatever the clocks, the voters or the exporter know.
 
 So a consumer must set its marks back in any case, and one that does is safe from the slow clock too, if it has first read the topic to its end. An independent reviewer added that condition, and found the argument sound.
 This does not show that the slow clock alone has no fix: the sixth attempt mends it, and breaks other cases. Nor does it cover an `order` that changes between deliveries, as in the first three.

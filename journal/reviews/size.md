@@ -30,6 +30,6 @@ It now passes 4 GiB only as far as the room that is measured at each snapshot. `
 
 ## Limits
 
-- The log beyond 4 GiB goes when traffic falls or a replica restarts. docs/snapshots.md now says so.
+- The log beyond 4 GiB goes when traffic falls or a replica restarts. docs/sizing.md now says so.
 - By calculation, one of seven voters begins a snapshot every 6 s in `rewrite-5m.json`, and every 23 s in `rewrite-30m.json`. So one falls in each measured window.
   The one voter of `national.json` has a period of 80 to 640 s, by how busy it is, so a run must show its snapshot.

@@ -46,7 +46,7 @@ func broker(ts *testscript.TestScript, negated bool, args []string) {
 }
 
 // delivered ADDRESS TOPIC FILE waits until a topic holds every line of a file of the feed, and checks that it holds
-// nothing else. It joins pieces and drops repeats as docs/feed.md tells consumers to, so each partition must be in order of index.
+// nothing else. It joins pieces and drops repeats as docs/kafka.md tells consumers to, so each partition must be in order of index.
 func delivered(ts *testscript.TestScript, _ bool, args []string) {
 	consumer, err := kgo.NewClient(kgo.SeedBrokers(args[0]), kgo.ConsumeTopics(args[1]))
 	ts.Check(err)
@@ -106,7 +106,7 @@ func delivered(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 // announced ADDRESS TOPIC FILE waits until a topic of events holds all those in a file of the feed. A consumer that drops
-// repeats as docs/feed.md says must then have had each key's events once, in their order, and no others.
+// repeats as docs/kafka.md says must then have had each key's events once, in their order, and no others.
 func announced(ts *testscript.TestScript, _ bool, args []string) {
 	want, got, missing := notices{}, notices{}, 0
 	for text := range strings.Lines(ts.ReadFile(args[2])) {
