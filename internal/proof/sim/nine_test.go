@@ -3,12 +3,29 @@
 package sim
 
 import (
+	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/rulebook/api/status"
 )
+
+// The storms of TestSeeds, TestOutages and TestSteps, on nine voters. Its runs are long, so it takes a twenty-fifth of -seeds.
+func TestStormsOnNineVoters(t *testing.T) { searchAtMost(t, (*seeds+24)/25, runNine) }
+
+func runNine(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
+	rng := rand.New(rand.NewPCG(seed, 9))
+	switch seed % 5 {
+	case 0:
+		return newBusiness(rng, 9, 30, trace).playSteps()
+	case 1, 2:
+		return newWorld(rules, rng, 9, trace).playOutages()
+	default:
+		return newWorld(rules, rng, 9, trace).playStorm()
+	}
+}
 
 // Nine voters lose their leader's site in silence, and then the next leader freezes. The five that are left must all vote.
 func TestNineLoseASiteAndThenALeaderInUnderASecondEach(t *testing.T) {

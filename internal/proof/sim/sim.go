@@ -69,7 +69,10 @@ type world struct {
 // the faults. The error is a *Violation.
 func Run(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(rules, rng, []int{3, 5, 7, 7}[rng.IntN(4)], trace)
+	return newWorld(rules, rng, []int{3, 5, 7, 7}[rng.IntN(4)], trace).playStorm()
+}
+
+func (w *world) playStorm() (Stats, error) {
 	return w.stats, w.play(w.pickSizes(), func() {
 		w.brewStorm()
 		w.startClients()

@@ -20,7 +20,10 @@ func TestSteps(t *testing.T) {
 
 func runSteps(_ *Rules, seed uint64, trace io.Writer) (Stats, error) {
 	rng := rand.New(rand.NewPCG(seed, 40))
-	p := newBusiness(rng, []int{3, 3, 5, 7}[rng.IntN(4)], []int{5, 30, 30, 200}[rng.IntN(4)], trace)
+	return newBusiness(rng, []int{3, 3, 5, 7}[rng.IntN(4)], []int{5, 30, 30, 200}[rng.IntN(4)], trace).playSteps()
+}
+
+func (p *business) playSteps() (Stats, error) {
 	p.sweepRecords = pick[int64](p.world, 1, 4, 64)
 	ending := pick(p.world, "calm", "calm", "override", "restore")
 	var backup image
