@@ -20,7 +20,11 @@ func FuzzAnswers(f *testing.F) {
 		"reply": {"kind": "struct", "size": 8, "fields": [{"name": "balance", "type": {"kind": "int64"}}]}}]}`)
 	ok := &api.Answer{Tag: 1, Index: 7, Version: 1, Outcome: api.Outcome_OUTCOME_OK, Reply: []byte{8, 2}}
 	away := &api.Refusal{Code: api.CodeNoMajority, Retryable: true, Unknown: true}
+	// This is DEFLATE's form for bytes that it has not compressed.
+	size := uint16(len(description))
+	stored := append([]byte{1, byte(size), byte(size >> 8), ^byte(size), ^byte(size >> 8)}, description...)
 	for _, m := range []*api.Answers{
+		{Answers: []*api.Answer{ok}, DeflatedDescriptions: map[uint32][]byte{1: stored}, GapMicroseconds: 9, LeastGapMicroseconds: 5},
 		{Answers: []*api.Answer{ok, {Tag: 1}, {Tag: 2, Version: 9, Outcome: -1}}, Time: 1, Descriptions: map[uint32][]byte{1: description}},
 		{Answers: []*api.Answer{{Tag: 1, Refusal: away}, {Tag: 2, Refusal: away}, {Tag: 3}}, Pulse: &api.Pulse{Index: 1}},
 		{Voters: `{"changes": 1, "members": [{"name": "a:1", "stage": "removed"}, {"name": "b1", "site": "B", "client": "b:1"}]}`},
@@ -101,6 +105,11 @@ func FuzzFeed(f *testing.F) {
 		"reply": {"kind": "struct", "size": 8, "fields": [{"name": "balance", "type": {"kind": "int64"}}]}}]}`)
 	write := &api.Write{Index: 7, Version: 1, Caller: "shop", Method: "add", Keys: [][]byte{{0xff}}, Outcome: api.Outcome_OUTCOME_OK, Reply: []byte{8, 2}}
 	seed, _ := proto.Marshal(&api.FeedPart{Writes: []*api.Write{write}, Through: 7, History: "h", Descriptions: map[uint32][]byte{1: description}})
+	f.Add(seed)
+	description = append([]byte(`{"events": [{"name": "e", "value": {"kind": "struct"}}], `), description[1:]...)
+	write.Events = []*api.Event{{Key: []byte{0xff}, Name: "e"}}
+	write.Steps = []*api.EntryStep{{Key: []byte("k"), Name: "timer:t", Version: 1, Time: 5, Outcome: api.Outcome_OUTCOME_OK, Events: write.Events}}
+	seed, _ = proto.Marshal(&api.FeedPart{Writes: []*api.Write{write, {Index: 8, Steps: write.Steps}}, Through: 8, Descriptions: map[uint32][]byte{1: description}})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		defer forgetParsed()

@@ -43,7 +43,10 @@ func FuzzHTTP(f *testing.F) {
 	f.Add("POST /v1/call/add?integers=strings", "Idempotency-Key: k\r\nIdempotency-Lifetime: 9", `{"account": "ann", "amount": "5"}`)
 	f.Add("GET /v1/openapi.json?version=1&integers=strings", "Accept: */*", "")
 	f.Add("HEAD /v1/status", "Connection: close", "")
-	r := servertest.Start(f, false, "a").Replicas[0]
+	for _, path := range []string{"tables", "timers", "timers/stuck", "jobs", "sheets/rates?version=2", "rehearsal/held?after=1", "feed?after=0&until=1&event=*"} {
+		f.Add("GET /v1/"+path, "Accept: */*", "")
+	}
+	r, _ := startWithParts(f)
 	f.Fuzz(func(t *testing.T, line, header, body string) {
 		c := dialRaw(t, r)
 		// The blank lines end a request that its own header has left waiting for more.
@@ -63,21 +66,24 @@ func FuzzHTTP(f *testing.F) {
 func FuzzGRPC(f *testing.F) {
 	module := protocol.HashOf([]byte{1}).String()
 	call := &api.Command{Method: "add", Json: `{"account": "ann", "amount": 5}`, Id: []byte("0123456789abcdef")}
-	seeds := map[string]proto.Message{
+	fuzzRequests(f, servertest.Start(f, false, "a").Replicas[0], map[string]proto.Message{
 		"Call": call, "Stream": &api.Commands{Commands: []*api.Command{call, {Method: "get", Arguments: []byte{10, 1, 'a'}}}, WantPulse: true},
 		"Describe": &api.DescribeRequest{Index: 1}, "Stage": &api.Chunk{Module: module, Size: 1, Data: []byte{1}},
 		"Progress": &api.ProgressRequest{Module: module}, "Rollback": &api.RollbackRequest{Replaces: 1},
 		"Activate": &api.Activation{Module: module, Replaces: 1, Probation: &api.Probation{Window: 1}, At: 1, Rehearsal: "none"},
 		"Steer":    &api.SteerRequest{Action: api.Action_ACTION_PAUSE}, "Download": &api.DownloadRequest{Version: 1, Offset: 1 << 30},
 		"Cue": &api.CueRequest{Cue: call.Id}, "PostPlan": &api.Plan{Json: `{"module": "` + module + `"}`},
-	}
+	})
+}
+
+// fuzzRequests sends any bytes to the methods that have a seed. A well-formed request gets an answer or a refusal.
+func fuzzRequests(f *testing.F, r *servertest.Replica, seeds map[string]proto.Message) {
 	methods := slices.Sorted(maps.Keys(seeds))
 	for i, name := range methods {
 		request, err := proto.Marshal(seeds[name])
 		must(f, err)
 		f.Add(uint8(i), request)
 	}
-	r := servertest.Start(f, false, "a").Replicas[0]
 	conn := plainClient(f, r)
 	f.Fuzz(func(t *testing.T, method uint8, request []byte) {
 		name, message := methods[int(method)%len(methods)], new(emptypb.Empty)
