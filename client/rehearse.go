@@ -28,6 +28,8 @@ const (
 	// reportWithin is how long a replica may be silent before the others go on without it.
 	reportWithin = 15 * time.Second
 	postWithin   = 2 * time.Second
+	// While a replica has yet to join, the client asks this often whether it still serves.
+	recheckEvery = 500 * time.Millisecond
 )
 
 // CodeNotRehearsed is the code of a rehearsal that too few replicas could finish.
@@ -82,6 +84,7 @@ func (u *upgrade) prepareRehearsal(ctx context.Context) error {
 // A rehearsalGroup is the replicas of one try at a rehearsal. Any of them may drop out.
 type rehearsalGroup struct {
 	*upgrade
+	mu         sync.Mutex     // held by a rehearser's step to change the group
 	direction  *api.Direction // what to try
 	cue        ID
 	candidates []Replica
@@ -127,7 +130,7 @@ func gather[Account any](ctx context.Context, g *rehearsalGroup) (accounts []*Ac
 	}()
 	g.cue, g.Total, g.Converted = NewID(), 0, 0
 	g.enter(Rehearsing)
-	g.assemble(ctx, g.candidates)
+	g.assemble(ctx)
 	if err := g.pin(ctx); err != nil {
 		return nil, err
 	}
@@ -190,19 +193,56 @@ func (c *Client) candidates(ctx context.Context) (list []Replica, voters int, er
 }
 
 // assemble asks candidates to wait for the cue, until enough do.
-func (g *rehearsalGroup) assemble(ctx context.Context, candidates []Replica) {
-	for len(g.rehearsers) < mostRehearsers && len(candidates) > 0 {
-		for len(g.rehearsers) < mostRehearsers && len(candidates) > 0 {
-			g.rehearsers = append(g.rehearsers, &rehearser{Replica: candidates[0], conn: g.client.newConn(candidates[0])})
-			candidates = candidates[1:]
-		}
+func (g *rehearsalGroup) assemble(ctx context.Context) {
+	for asked := map[string]bool{}; g.enlist(asked); {
 		g.each(func(r *rehearser) error {
 			if r.stream != nil {
 				return nil
 			}
-			return r.join(ctx, g.cue)
+			return g.joinUnlessLost(ctx, r)
 		})
 	}
+}
+
+// enlist fills the free places with candidates that have not been asked, and reports whether it took any.
+func (g *rehearsalGroup) enlist(asked map[string]bool) bool {
+	before := len(g.rehearsers)
+	for _, r := range g.candidates {
+		if len(g.rehearsers) < mostRehearsers && !asked[r.Name] {
+			asked[r.Name] = true
+			g.rehearsers = append(g.rehearsers, &rehearser{Replica: r, conn: g.client.newConn(r)})
+		}
+	}
+	return len(g.rehearsers) > before
+}
+
+// errNoCandidate earns no warning, since a rehearsal that began a moment later would not have asked that replica.
+var errNoCandidate = errors.New("it no longer serves")
+
+// joinUnlessLost stops waiting for a replica once the cluster has noticed its silence.
+func (g *rehearsalGroup) joinUnlessLost(ctx context.Context, r *rehearser) error {
+	joining, stop := context.WithCancel(ctx)
+	loss := make(chan error)
+	go func() { loss <- g.hangUpOnceLost(joining, r) }()
+	err := r.join(ctx, g.cue)
+	stop()
+	return cmp.Or(<-loss, err)
+}
+
+// hangUpOnceLost returns nil if ctx ends first. Otherwise it also renews the candidates, since a whole site may have gone.
+func (g *rehearsalGroup) hangUpOnceLost(ctx context.Context, r *rehearser) error {
+	for sleep(ctx, recheckEvery); ctx.Err() == nil; sleep(ctx, recheckEvery) {
+		serving, _, err := g.client.candidates(ctx)
+		if err != nil || slices.ContainsFunc(serving, func(s Replica) bool { return s.Name == r.Name }) {
+			continue
+		}
+		r.conn.Close()
+		g.mu.Lock()
+		g.candidates = serving
+		g.mu.Unlock()
+		return errNoCandidate
+	}
+	return nil
 }
 
 // pin orders the cue, and learns how far back each rehearser remembers.
@@ -227,7 +267,6 @@ func (g *rehearsalGroup) perform() {
 	for _, r := range g.rehearsers {
 		since = max(since, r.since)
 	}
-	var mu sync.Mutex
 	g.each(func(r *rehearser) error {
 		direction := proto.CloneOf(g.direction)
 		direction.Since, direction.Interpret = since, r == g.rehearsers[0]
@@ -241,11 +280,11 @@ func (g *rehearsalGroup) perform() {
 				r.account = report.Plan.Json
 				return nil
 			}
-			if mu.Lock(); report.Tried >= g.Converted {
+			if g.mu.Lock(); report.Tried >= g.Converted {
 				g.Converted, g.Total = report.Tried, max(report.Sample, report.Tried)
 				g.enter(Rehearsing)
 			}
-			mu.Unlock()
+			g.mu.Unlock()
 		}
 	})
 }
@@ -275,6 +314,9 @@ func (g *rehearsalGroup) each(step func(*rehearser) error) {
 			continue
 		}
 		r.conn.Close()
+		if failures[i] == errNoCandidate {
+			continue
+		}
 		refusal := api.RefusalOf(failures[i])
 		if refusal.GetIndex() != 0 || refusal.GetCode() == api.CodeForbidden {
 			g.refusal = refused(refusal)

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/status"
+)
+
+// bereaved is a replica that lists its four peers as serving, until it notices their silence.
+type bereaved struct {
+	api.RulebookClient
+	noticesAt time.Time
+}
+
+func (b bereaved) Status(context.Context, *api.StatusRequest, ...grpc.CallOption) (*api.StatusReply, error) {
+	var own Status
+	for _, name := range []string{"a1", "a2", "a3", "a4"} {
+		peer := status.Peer{Name: name}
+		if time.Now().Before(b.noticesAt) {
+			peer.State = status.Serving
+		}
+		own.Peers = append(own.Peers, peer)
+	}
+	text, err := json.Marshal(own)
+	return &api.StatusReply{Json: string(text)}, err
+}
+
+func TestARehearsalAwaitsASilentReplicaOnlyWhileItIsSaidToServe(t *testing.T) {
+	for name, test := range map[string]struct {
+		notices, waits time.Duration
+		left           int // as candidates, and as warnings
+	}{
+		"lost":                          {700 * time.Millisecond, time.Second, 0},
+		"out of reach only for clients": {time.Hour, 2 * reportWithin, 4},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began, d := time.Now(), newDesk(t)
+			d.link.rpc = bereaved{noticesAt: began.Add(test.notices)}
+			d.link.replica.Name, d.links["b1"] = "b1", d.link
+			d.listed.Store(&[]Replica{d.link.replica})
+			d.config.Dial = func(ctx context.Context, _ Replica) (net.Conn, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			candidates, _, err := d.candidates(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			g := &rehearsalGroup{upgrade: &upgrade{client: d.Client}, candidates: candidates}
+			g.assemble(t.Context())
+			if took := time.Since(began); took != test.waits || len(g.candidates) != test.left || len(g.dropped) != test.left || len(g.rehearsers) != 0 {
+				t.Errorf("%s: after %v, the candidates are %v, and it went on without %q", name, took, g.candidates, g.dropped)
+			}
+		})
+	}
+}
