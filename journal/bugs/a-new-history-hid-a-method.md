@@ -10,3 +10,5 @@ No test forces the race.
 
 An independent review of that fix found the opposite race. A lost history's description could arrive after the change, and be kept. Later calls then left in its encoding, under the new history's name, so no replica would refuse them.
 The client now asks again for a description that a change of history has overtaken. `TestAHistoryOvertakesADescription` forces that order.
+
+[A second review](../reviews/describe.md) forced the first race too, and found a third.
