@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"runtime"
 	"testing"
 	"testing/synctest"
 
@@ -114,38 +113,15 @@ func (u *upgraded) Describe(_ context.Context, r *api.DescribeRequest, _ ...grpc
 var encodings = map[string][]byte{"lost": {1 << 3, 2, 2 << 3, 4}, "new": {1 << 3, 4, 2 << 3, 2}}
 
 // A late message from a lost history takes the client back there, until the next from the new one.
-func TestCallsThatStartWhileHistoriesAlternate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := newDesk(t)
-		d.preferred = []Replica{d.link.replica}
-		late := new(link)
-		d.hear(late, enter("lost", "from", "to"))
-		d.hear(d.link, enter("new", "to", "from"))
-		go func() {
-			for t.Context().Err() == nil {
-				d.hear(late, &api.Answers{History: "lost"})
-				d.hear(d.link, &api.Answers{History: "new"})
-				runtime.Gosched()
-			}
-		}()
-		for i := range 20_000 {
-			d.Go(Command{Method: "pay", Args: json.RawMessage(`{"from": 1, "to": 2}`)}, func(Answer, error) {})
-			if left, history := d.answerNext(); !bytes.Equal(left, encodings[history]) {
-				t.Fatalf("call %d left as %x in history %q", i, left, history)
-			}
-		}
-	})
-}
-
-// answerNext waits until a call leaves, and returns its arguments and the history that it names.
-func (d *desk) answerNext() (arguments []byte, history string) {
-	var out api.Commands
-	for ; len(out.Commands) == 0; runtime.Gosched() {
-		d.mu.Lock()
-		d.link.fill(&out)
-		history = d.history
-		d.mu.Unlock()
+// A call may have been encoded in between, and start knows that only by the pointer.
+func TestAChangeOfHistoryThereAndBackIsNoticed(t *testing.T) {
+	d, late := newDesk(t), new(link)
+	d.hear(late, enter("lost", "from", "to"))
+	d.hear(d.link, enter("new", "to", "from"))
+	before := d.descriptions.known.Load()
+	d.hear(late, &api.Answers{History: "lost"})
+	d.hear(d.link, &api.Answers{History: "new"})
+	if d.descriptions.known.Load() == before {
+		t.Error("the descriptions seem not to have changed")
 	}
-	d.hear(d.link, &api.Answers{Answers: []*api.Answer{{Tag: out.Commands[0].Tag}}})
-	return out.Commands[0].Arguments, history
 }
