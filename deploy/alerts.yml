@@ -52,7 +52,8 @@ groups:
         annotations: {summary: "The quota of {{ $labels.quota }} is {{ $value | humanizePercentage }} full. Raise it with `rulebook quotas`, before calls are refused."}
 
       - alert: RulebookDiskShort
-        expr: rulebook_disk_needed_bytes / rulebook_disk_room_bytes >= 0.75
+        expr: rulebook_disk_needed_bytes / rulebook_disk_room_bytes >= 0.8
+        for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} needs {{ $value | humanizePercentage }} of its room on the disk. Enlarge the volume, before new records are refused at 90%."}
 

@@ -6,7 +6,7 @@ tests:
     input_series:
       - {series: 'rulebook_serving{instance="a1"}', values: 1x9}
       - {series: 'rulebook_disk_room_bytes{instance="a1"}', values: 100x9}
-      - {series: 'rulebook_disk_needed_bytes{instance="a1"}', values: 74x2 75x2 50x3}
+      - {series: 'rulebook_disk_needed_bytes{instance="a1"}', values: 79x2 80x2 50x3}
       - {series: 'rulebook_memory_limit_bytes{instance="a1"}', values: 100x9}
       - {series: 'rulebook_memory_used_bytes{instance="a1"}', values: 84x5 85 10x2}
     promql_expr_test:

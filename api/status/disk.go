@@ -21,10 +21,9 @@ type Disk struct {
 	Unarchived int64 `json:"unarchived_bytes,omitempty"`
 }
 
-// Percentages of a replica's room. The first goes by what it is likely to need, and the others by the most that it could.
+// Percentages of a replica's room. The first goes by its last snapshot, and the others by the largest that the next could be.
 const (
-	diskAlarm       = 75
-	diskUnsure      = 80 // it writes a snapshot early, to learn how well the growth compresses
+	diskAlarm       = 80
 	diskLastWarning = 88
 	diskFull        = 90 // new records are refused
 )
@@ -62,7 +61,8 @@ func (d Disk) Needed() int64 { return d.roomFor(d.likelySnapshot()) }
 func (d Disk) spare(percent int64) int64 { return d.Room()*percent/100 - d.roomFor(d.NextSnapshot()) }
 
 // Unsure reports whether new records may soon be refused, for growth that a snapshot might show to take much less room.
-func (d Disk) Unsure() bool { return d.spare(diskUnsure) < 0 && d.Growth > d.Room()/50 }
+// It leaves room for half as much growth again, while that snapshot is written.
+func (d Disk) Unsure() bool { return d.Growth > max(d.spare(diskLastWarning), d.Room()/50) }
 
 // SnapshotFits reports whether the next one could be written now.
 func (d Disk) SnapshotFits() bool { return d.Free+d.Reserve >= d.NextSnapshot()+d.Floor() }
@@ -96,8 +96,9 @@ func (d Disk) Tight() bool { return d.Total > 0 && (d.ForNewRecords() < 256*mib 
 // Alarm is empty while there is room.
 func (d Disk) Alarm() string {
 	nearlyFull, awaitsArchive := d.Free < min(d.Total/20, 512*mib), d.Unarchived > d.forArchives()/2
-	mayNeedMore := d.Percent() < diskAlarm && d.spare(diskLastWarning) < 0
-	if d.Percent() < diskAlarm && !mayNeedMore && !nearlyFull && !awaitsArchive {
+	short := 100*d.roomFor(d.Snapshot)/max(d.Room(), 1) >= diskAlarm
+	mayNeedMore := !short && d.spare(diskLastWarning) < 0
+	if !short && !mayNeedMore && !nearlyFull && !awaitsArchive {
 		return ""
 	}
 	consequence := fmt.Sprintf("New records are refused from %d%%", diskFull)

@@ -5,19 +5,39 @@ import (
 	"testing"
 )
 
-// fullSize is a disk with 27 GiB of room, whose snapshot holds some of the state in 72% of the bytes.
-func fullSize(state, held, log int64) Disk {
-	file := held * 72 / 100
-	return Disk{Total: 32 * gib, Free: 27*gib - file - log, Snapshot: file, Log: log, State: state, Growth: state - held}
+// thirtyMillion returns the size of that many accounts at some second. They are opened, and then
+// rewritten in 30 s, while the receipts of 300,000 commands a second build up, and then of twice as many.
+func thirtyMillion(second, opening int64) int64 {
+	ramp := func(mibs, from, takes int64) int64 { return mibs * mib * min(max(second-from, 0), takes) / takes }
+	return ramp(8610, 0, opening) + ramp(890, opening+10, 30) + ramp(650, opening, 35) + ramp(900, opening+45, 35)
 }
 
 func TestThirtyMillionAccountsFitTheirDiskHoweverOldTheSnapshot(t *testing.T) {
-	const state = 10*gib + 512*mib // once rewritten, with their receipts
-	for held := int64(256 * mib); held <= state; held += 256 * mib {
-		for _, log := range []int64{0, 9 * gib} {
-			if d := fullSize(state, held, log); d.Alarm() != "" || d.Tight() {
-				t.Fatalf("%+v is tight: %v, and its alarm is %q", d, d.Tight(), d.Alarm())
+	const room, period, writeRate = 23 * gib, 160, 290 * mib
+	for _, opening := range []int64{17, 57, 120} {
+		for turn := range int64(period) {
+			var held, writing, writtenAt int64
+			for second := range int64(3 * period) {
+				if second == writtenAt {
+					held = writing
+				}
+				state, file := thirtyMillion(second, opening), held*3/4
+				d := Disk{Total: 32 * gib, Free: room - file - gib, Snapshot: file, Log: gib, State: state, Growth: state - held}
+				if d.Alarm() != "" || d.Tight() {
+					t.Fatalf("opened in %d s, with a turn at %d s: at %d s, %+v is tight or has the alarm %q", opening, turn, second, d, d.Alarm())
+				}
+				if second >= writtenAt && (second%period == turn || d.Unsure()) {
+					writing, writtenAt = state, second+2+state/writeRate
+				}
 			}
+		}
+	}
+}
+
+func TestASnapshotThatNeedsMostOfTheRoomRaisesTheAlarm(t *testing.T) {
+	for file, want := range map[int64]bool{8300 * mib: false, 8400 * mib: true} {
+		if d := (Disk{Total: 32 * gib, Free: 23*gib - file, Snapshot: file}); (d.Alarm() != "") != want {
+			t.Errorf("at %d%%, the alarm is %q", d.Percent(), d.Alarm())
 		}
 	}
 }
