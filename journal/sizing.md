@@ -14,6 +14,7 @@
 | 15 Mbit/s besides | [A leader needed 17 at 3,000 a second](narrow-links.md), of which the commands explain 6. That is one point, rounded up |
 | 30 bytes a command, in an archive | Between the [22 that we measured](archive.md#figures) and the link's 40 |
 
-The formula for cores is the weakest. Its points are from different builds and numbers of voters, and a lone voter serves every caller itself.
+The formula for cores is the weakest, since its points are from different builds and numbers of voters. A later run of one voter on 16 cores, with 20 million accounts and 2,500 connections, was far above it:
+8, 12 to 13, and 15 cores at 150,000, 300,000 and 600,000 a second, where it gives 3.9, 5.8 and 9.5. We put that down to serving every caller alone, but did not separate it from the larger state.
 
 **A wrong guess.** The sums put 5 million accounts on a machine of 8 GiB. But `quotas --fit` gives that machine about 1.06 GiB of receipts, and 60,000 keyed calls a second need 1.2. So the table says 16 GiB.
