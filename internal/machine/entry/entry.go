@@ -85,7 +85,7 @@ func Next(layout uint32, value []byte) (due int64, after uint32) {
 	return due, after
 }
 
-// readTimer returns a size of 0 if b is too short.
+// readTimer returns a size of 0 if b is too short, or the timer waits and names no version.
 func readTimer(b []byte) (t Timer, size int) {
 	if len(b) < timerBytes {
 		return t, 0
@@ -99,6 +99,9 @@ func readTimer(b []byte) (t Timer, size int) {
 		return t, 0
 	}
 	t.After, t.Failed = binary.LittleEndian.Uint32(b[timerBytes:]), b[timerBytes+4] != 0
+	if t.After == 0 {
+		return t, 0
+	}
 	return t, timerBytes + waitBytes
 }
 

@@ -75,7 +75,7 @@ func (e Events) All() iter.Seq[Event] {
 
 // Add appends a step.
 func (l *Log) Add(s *Step) {
-	b := appendBytes(append(*l, byte(s.Kind)), s.Key)
+	b := appendBytes(binary.AppendUvarint(*l, uint64(s.Kind)), s.Key)
 	b = binary.AppendUvarint(b, uint64(s.Version))
 	b = binary.AppendUvarint(b, uint64(s.Position))
 	b = binary.AppendUvarint(b, uint64(s.Time))
