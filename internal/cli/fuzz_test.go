@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,52 @@ import (
 	"example.com/rulebook/client"
 )
 
+// everyField returns a T as JSON with all its fields, since a fuzzer would never guess their names.
+func everyField[T any](f *testing.F) string {
+	var value T
+	fill(reflect.ValueOf(&value).Elem())
+	text, err := json.Marshal(&value)
+	if err == nil {
+		err = json.Unmarshal(text, new(T))
+	}
+	if err != nil {
+		f.Fatal(err)
+	}
+	return string(text)
+}
+
+func fill(v reflect.Value) {
+	switch kind := v.Kind(); {
+	case !v.CanSet():
+	case v.CanInt():
+		v.SetInt(1)
+	case v.CanUint():
+		v.SetUint('1') // which makes raw JSON valid too
+	case v.CanFloat():
+		v.SetFloat(1)
+	case kind == reflect.Bool:
+		v.SetBool(true)
+	case kind == reflect.String:
+		v.SetString("1")
+	case kind == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem())
+	case kind == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		fill(v.Index(0))
+	case kind == reflect.Map:
+		key, value := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
+		fill(key)
+		fill(value)
+		v.Set(reflect.MakeMap(v.Type()))
+		v.SetMapIndex(key, value)
+	case kind == reflect.Struct:
+		for i := range v.NumField() {
+			fill(v.Field(i))
+		}
+	}
+}
+
 // FuzzPlan judges and shows two replicas' accounts of a rehearsal, which quote callers and what the rules print.
 // Digests that differ must block the upgrade, and nothing may steer the terminal.
 func FuzzPlan(f *testing.F) {
@@ -18,6 +65,7 @@ func FuzzPlan(f *testing.F) {
 		"records": {"total": 2, "sampled": 2, "converts": true, "bytes_before": 9, "totals": [{"name": "money", "before": 1, "after": 1}]},
 		"commands": {"replayed": 1, "methods": [{"name": "charge", "examples": [{"arguments": {}, "new": {"printed": "panic: no zone mars"}}]}]}}`
 	f.Add(sound, sound)
+	f.Add(everyField[plan.Plan](f), everyField[plan.Plan](f))
 	f.Add(sound, strings.Replace(sound, "0123", "4567", 1))
 	f.Add(strings.Replace(sound, "mars", `\u001b[8m`, 1), sound)
 	f.Add(strings.Replace(sound, `"total": 2`, `"total": 2, "stuck": 2`, 1), sound)
@@ -47,6 +95,7 @@ func FuzzStatus(f *testing.F) {
 	f.Add(`{"name": "a", "state": "serving", "role": "leader", "version": 2, "layouts": {"1": 5}, "alarms": ["a fork"], "binary": "1",
 		"migration": {"total": 5, "left": 2}, "probation": {"window": 9}, "schedule": {}, "peers": [{"name": "o", "digests": "agreed"}]}`,
 		`{"name": "o", "state": "joining", "reason": "far behind", "fed_by": ["a", "p"], "authorities": ["x"]}`)
+	f.Add(everyField[client.Status](f), everyField[client.Status](f))
 	f.Fuzz(func(t *testing.T, voter, observer string) {
 		members := roster{{Name: "a", Status: new(client.Status)}, {Name: "o", Status: new(client.Status), observer: true}}
 		if json.Unmarshal([]byte(voter), members[0].Status) != nil || json.Unmarshal([]byte(observer), members[1].Status) != nil {

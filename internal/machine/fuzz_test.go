@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/proof/fuzzing"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -144,6 +145,7 @@ func addSnapshots(f *testing.F) Options {
 func FuzzRestore(f *testing.F) {
 	options := addSnapshots(f)
 	f.Fuzz(func(t *testing.T, blobs, header, rest []byte) {
+		fuzzing.LimitMemory(t, 64<<20)
 		header = table.Hash(header, 0).Append(slices.Clone(header))
 		input := slices.Concat(blobs, binary.AppendUvarint(nil, uint64(len(header))), header, rest)
 		m, err := Restore(bytes.NewReader(input), options)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/proof/fuzzing"
 	"example.com/rulebook/internal/replica/attest"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/state"
@@ -37,6 +38,7 @@ func FuzzPacket(f *testing.F) {
 		f.Add(encoded[:size])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzing.LimitMemory(t, 4<<20+2000*len(data))
 		p, err := ParsePacket(1, 2, data)
 		if err != nil {
 			return

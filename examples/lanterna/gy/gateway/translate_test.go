@@ -17,6 +17,7 @@ import (
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/internal/proof/fuzzing"
 )
 
 // These requests are built with go-diameter alone, in the shapes that real gateways' source code gives them.
@@ -221,6 +222,7 @@ func FuzzRequest(f *testing.F) {
 		f.Add(c.wire)
 	}
 	f.Fuzz(func(t *testing.T, wire []byte) {
+		fuzzing.LimitMemory(t, 4<<20+1000*len(wire))
 		m, err := decode(wire)
 		if err != nil {
 			return
