@@ -61,7 +61,7 @@ func (c *Client) considerMoving(now time.Time) {
 		if best := slices.IndexFunc(c.preferred, func(r Replica) bool { return slices.Contains(l.elsewhere, r.Name) }); best >= 0 {
 			go c.tryMove(l, c.preferred[best], func(time.Duration) bool { return true })
 		}
-	case c.waits.grown() && due(&c.compareAt):
+	case c.waits.grown(now) && due(&c.compareAt):
 		if standbys := c.standbys(); len(standbys) > 0 {
 			go c.tryMove(l, standbys[0], c.waits.beatenBy)
 		}

@@ -194,6 +194,24 @@ func TestASlowReplicaIsComparedForAWhile(t *testing.T) {
 	}
 }
 
+// Each comparison orders a ping, so a client that kept on would never let an idle cluster's log rest.
+func TestAClientThatFallsIdleAfterSlowAnswersStopsComparing(t *testing.T) {
+	d, now := newDesk(t), time.Unix(1, 0)
+	d.preferred, d.config.MaxConnections = []Replica{d.link.replica}, 2
+	d.waits.note(now, 20*time.Millisecond)
+	d.waits.note(now, time.Second)
+	comparisons := 0
+	for end := now.Add(time.Hour); now.Before(end); now = now.Add(watchEvery) {
+		next := d.compareAt
+		if d.considerMoving(now); d.compareAt != next {
+			comparisons++
+		}
+	}
+	if comparisons == 0 || comparisons > 30 {
+		t.Errorf("%d comparisons in an idle hour", comparisons)
+	}
+}
+
 func TestOnlyAHostsInabilityIsWorthWaitingOut(t *testing.T) {
 	old, refusing, ready := &api.Vote{Refusal: "level", Incapable: true}, &api.Vote{Refusal: "malformed"}, &api.Vote{Ready: true}
 	if !mendable([]*api.Vote{old, old, refusing}) || mendable([]*api.Vote{refusing, refusing, ready}) {
