@@ -32,12 +32,15 @@ type shelf struct {
 
 func (a *audit) startArchive() *shelf { return a.startArchiveAt(must(os.MkdirTemp(*dir, "archive-"))) }
 
-func (a *audit) startArchiveAt(place string) *shelf {
+func (a *audit) startArchiveAt(place string) *shelf { return a.startArchiveBy(a.Binary, place) }
+
+// startArchivers returns once both are ready.
+func (a *audit) startArchivers(program, place string) *shelf {
 	s := &shelf{folder: place}
 	_, credentials := a.admit("--archiver")
 	s.credentials = credentials
 	for n := range 2 {
-		p := a.Program(fmt.Sprint(credentials, ".archiver", n), a.Binary, "archive", "--to", s.folder, "--snapshot-every", "15s", "--credentials", credentials)
+		p := a.Program(fmt.Sprint(credentials, ".archiver", n), program, "archive", "--to", s.folder, "--snapshot-every", "15s", "--credentials", credentials)
 		check(p.Start(2))
 		s.archivers = append(s.archivers, p)
 	}
@@ -46,6 +49,11 @@ func (a *audit) startArchiveAt(place string) *shelf {
 			a.fail("archive", "%s never says ready", p.Log())
 		}
 	}
+	return s
+}
+
+func (a *audit) startArchiveBy(program, place string) *shelf {
+	s := a.startArchivers(program, place)
 	a.mustServe("an archive has begun")
 	s.from = a.highest.Load()
 	if len(a.history.Overrides) > 0 {
@@ -129,9 +137,8 @@ func (a *audit) archive() {
 	a.mustRestore(s, index)
 }
 
-// checkArchive requires an archive to catch up and to be whole. It takes the feed and some states from it, and returns the index of one.
-func (a *audit) checkArchive(s *shelf) (index uint64) {
-	last := a.highest.Load()
+// closeArchive requires an archive to reach an index and to be whole, and ends its archivers.
+func (a *audit) closeArchive(s *shelf, last uint64) {
 	if !eventually(patience, func() bool {
 		list := a.account(voters[a.random.IntN(len(voters))]).Archives
 		return slices.ContainsFunc(list, func(x status.Archive) bool { return x.Name == s.folder && x.Index >= last })
@@ -147,6 +154,20 @@ func (a *audit) checkArchive(s *shelf) (index uint64) {
 	if _, err := a.Run("verify", s.folder, "--json"); err != nil {
 		a.fail("archive", "%v", err)
 	}
+}
+
+// retireArchive lets the replicas drop the log that they keep for an archive.
+func (a *audit) retireArchive(s *shelf) {
+	a.mustRecover("an archive")
+	if err := a.cli(nil, "archive", "--to", s.folder, "--retire"); err != nil {
+		a.fail("archive", "%v", err)
+	}
+}
+
+// checkArchive requires an archive to catch up and to be whole. It takes the feed and some states from it, and returns the index of one.
+func (a *audit) checkArchive(s *shelf) (index uint64) {
+	last := a.highest.Load()
+	a.closeArchive(s, last)
 	r := history.Reading{Via: "the archive", After: s.from, Through: s.from}
 	text, err := a.Run("feed", "--archive", s.folder, "--after", fmt.Sprint(s.from), "--until", fmt.Sprint(last), "--history="+s.history)
 	if a.scan(&r, "", bytes.NewReader(text)); err != nil {

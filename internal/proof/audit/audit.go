@@ -40,6 +40,10 @@ type audit struct {
 	logsRead map[*rig.Process]int // bytes
 	unborn   map[logPlace]bool    // where a log may say that SIGTERM ended the process
 
+	annexed      bool                     // it has only voters
+	commandLines atomic.Pointer[[]string] // the programs that take part of the load, while it goes every way
+	blackedOut   atomic.Bool              // a hardship has stopped every voter
+
 	mu         sync.Mutex
 	history    history.History
 	named      string             // the history of the last answer
@@ -67,12 +71,16 @@ func (a *audit) launch(binary string) {
 	shop.Binary = binary
 	a.Mesh, a.template = must(mesh.New(shop)), must(os.ReadFile(filepath.Join(*dir, "rules.wasm")))
 	args := []string{"init", "--rules", a.module(1, "none").file()}
-	a.replicas = must(a.Make(filepath.Join(*dir, "cluster"), len(members), args...))
+	create := a.create
+	if *rolling {
+		create = a.createOld
+	}
+	create(filepath.Join(*dir, "cluster"), len(members), args...)
 	a.callers = connect(filepath.Join(*dir, "cluster"))
 	a.start(members...)
 }
 
-// annex starts seven voters of another cluster, made by init or restore with these arguments, on a mesh of its own.
+// annex starts the voters of another cluster, made by init or restore with these arguments, on a mesh of its own.
 func (a *audit) annex(args ...string) (b *audit, end func()) {
 	b, end = a.startAnnex(args...)
 	must(b.Run("status", "--wait", patience.String(), "--credentials", b.home+"/operator"))
@@ -81,15 +89,30 @@ func (a *audit) annex(args ...string) (b *audit, end func()) {
 
 // startAnnex is annex without the wait until they serve.
 func (a *audit) startAnnex(args ...string) (b *audit, end func()) {
+	return a.startAnnexBy((*audit).create, args...)
+}
+
+func (a *audit) startAnnexBy(create func(b *audit, home string, members int, args ...string), args ...string) (b *audit, end func()) {
 	b, home := newAudit(), must(os.MkdirTemp(*dir, "annex-"))
 	b.Mesh, b.random, b.began = must(mesh.New(a.Workshop)), a.random, a.began
-	b.replicas = must(b.Make(home, mesh.Size, args...))
+	b.annexed = true
+	create(b, home, mesh.Size, args...)
 	b.callers = connect(home)
 	b.start(voters...)
 	return b, func() {
 		b.kill(voters...)
 		b.close()
 		a.checkLogsOf(b.replicas)
+	}
+}
+
+// absorb counts an annex's faults and violations as this run's.
+func (a *audit) absorb(b *audit) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.violations = append(a.violations, b.violations...)
+	for fault, n := range b.faults {
+		a.faults[fault] += n
 	}
 }
 
@@ -183,13 +206,19 @@ func (a *audit) finish() {
 	a.kill(members...)
 }
 
-func (a *audit) checkHistory(prefix string, h *history.History) {
+// failAll reports the first few violations of each check, and counts them all.
+func (a *audit) failAll(prefix string, violations []history.Violation) map[string]int {
 	counts := map[string]int{}
-	for _, v := range history.Check(h) {
+	for _, v := range violations {
 		if counts[v.Check]++; counts[v.Check] <= 5 {
 			a.fail(prefix+v.Check, "%s", v.Detail)
 		}
 	}
+	return counts
+}
+
+func (a *audit) checkHistory(prefix string, h *history.History) {
+	counts := a.failAll(prefix, history.Check(h))
 	fed := 0
 	for _, r := range h.Readings {
 		fed += len(r.Writes)
@@ -222,24 +251,30 @@ func (a *audit) save() {
 	check(file.Close())
 }
 
-func (a *audit) report() (passed bool) {
-	results, answers := map[string]int{}, map[string]int{}
+// tally counts the attempts by their results, and the answers by replica and by way in.
+func (a *audit) tally() string {
+	results, answers, ways := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, c := range a.history.Commands {
 		for _, attempt := range c.Attempts {
 			if attempt.Answer != nil {
 				results[attempt.Answer.Outcome]++
 				answers[attempt.Replica]++
+				ways[attempt.Via]++
 			} else {
 				results[attempt.Code]++
 			}
 		}
 	}
+	return fmt.Sprintf("attempts: %v\nanswers: %v\nways: %v", results, answers, ways)
+}
+
+func (a *audit) report() (passed bool) {
 	whys := map[string]int{}
 	for _, v := range a.history.Versions {
 		whys[v.Why]++
 	}
-	fmt.Printf("seed %d: %d commands, %d versions %v\nattempts: %v\nanswers: %v\nfaults: %v\n",
-		*seed, len(a.history.Commands), len(a.history.Versions), whys, results, answers, a.faults)
+	fmt.Printf("seed %d: %d commands, %d versions %v\n%s\nfaults: %v\n",
+		*seed, len(a.history.Commands), len(a.history.Versions), whys, a.tally(), a.faults)
 	for _, v := range a.violations {
 		fmt.Printf("VIOLATION %s: %s\n", v.Check, v.Detail)
 	}

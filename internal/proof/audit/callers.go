@@ -118,6 +118,8 @@ func idOf(c *history.Command) (id client.ID) {
 	return id
 }
 
+func keyOf(c *history.Command) string { return fmt.Sprint("audit-", c.Args.Token) }
+
 func keyed(c *history.Command) bool { return !c.Loose && !c.Reads() }
 
 func broken(err error) history.Attempt {
@@ -130,10 +132,10 @@ var httpStatuses = map[string]int{"bad_request": 400, "bad_arguments": 400, "dea
 
 func (k *callers) viaHTTP(web *http.Client, replica int, c *history.Command) history.Attempt {
 	url := "https://" + k.places[replica].Address + "/v1/call/" + c.Method
-	request := must(http.NewRequest("POST", url, bytes.NewReader(must(json.Marshal(c.Args)))))
+	request := must(http.NewRequest("POST", url, bytes.NewReader(must(json.Marshal(c.Sent())))))
 	request.GetBody = nil // or net/http would resend it unseen
 	if keyed(c) {
-		request.Header.Set("Idempotency-Key", fmt.Sprint("audit-", c.Args.Token))
+		request.Header.Set("Idempotency-Key", keyOf(c))
 		request.Header.Set("Idempotency-Lifetime", "86400") // so that it outlasts any run
 	}
 	return fromHTTP(web, request)
@@ -182,13 +184,17 @@ func nanos(t time.Time) int64 {
 var outcomes = map[api.Outcome]string{api.Outcome_OUTCOME_OK: "ok", api.Outcome_OUTCOME_DECLINED: "declined", api.Outcome_OUTCOME_FAILED: "failed"}
 
 func (k *callers) viaGRPC(replica int, c *history.Command, deadline time.Time) history.Attempt {
-	command := &api.Command{Method: c.Method, Json: string(must(json.Marshal(c.Args)))}
+	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
+	defer cancel()
+	return fromGRPC(k.stubs[replica].Call(ctx, forGRPC(c, deadline)))
+}
+
+func forGRPC(c *history.Command, deadline time.Time) *api.Command {
+	command := &api.Command{Method: c.Method, Json: string(must(json.Marshal(c.Sent())))}
 	if id := idOf(c); keyed(c) {
 		command.Id, command.Deadline = id[:], deadline.UnixNano()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
-	defer cancel()
-	return fromGRPC(k.stubs[replica].Call(ctx, command))
+	return command
 }
 
 func fromGRPC(got *api.Answer, err error) history.Attempt {
@@ -205,10 +211,14 @@ func fromGRPC(got *api.Answer, err error) history.Attempt {
 func refusal(err error) history.Attempt {
 	for _, detail := range status.Convert(err).Details() {
 		if r, ok := detail.(*api.Refusal); ok {
-			return history.Attempt{Code: r.Code, Message: r.Message, Unknown: r.Unknown, Retryable: r.Retryable}
+			return fromRefusal(r)
 		}
 	}
 	return broken(err)
+}
+
+func fromRefusal(r *api.Refusal) history.Attempt {
+	return history.Attempt{Code: r.Code, Message: r.Message, Unknown: r.Unknown, Retryable: r.Retryable}
 }
 
 // viaClient is one call of the Go client, which fails over and resends by itself.
@@ -219,7 +229,7 @@ func (k *callers) viaClient(pick int, c *history.Command, deadline time.Time) hi
 }
 
 func forClient(c *history.Command, deadline time.Time) client.Command {
-	command := client.Command{Method: c.Method, Args: c.Args}
+	command := client.Command{Method: c.Method, Args: c.Sent()}
 	if keyed(c) {
 		command.ID, command.Deadline = idOf(c), deadline
 	}

@@ -16,14 +16,29 @@ import (
 	"example.com/rulebook/internal/proof/rig"
 )
 
-// Prices abroad, in millionths, which RULES.md gives as the same in v1 and v3, at any time of day.
-const secondPrice, messagePrice = 12_000, 250_000
+// prices are those of RULES.md abroad, in billionths, at any time of day.
+type prices struct{ second, message int64 }
+
+var (
+	launchPrices = prices{12_000_000, 250_000_000} // v1 to v3
+	latestPrices = prices{10_833_333, 200_000_000} // v4 to v6
+)
+
+// One subscriber in so many never runs dry.
+const richEvery = 4
 
 // subscriber is what the network was told of one account, by many sessions at once.
 type subscriber struct {
 	number            string
-	paid              int64
+	paid              int64 // since its last bill
 	seconds, messages atomic.Int64
+	billed            bill // when it was last checked
+}
+
+type bill struct {
+	Balance, Overrun int64
+	Seconds          int64 `json:"voice_used"`
+	Messages         int64 `json:"sms_used"`
 }
 
 // diameter charges calls and messages through three gateways, on a cluster of its own with Lanterna's rules. The gateways are killed,
@@ -37,19 +52,10 @@ func (a *audit) squall() { a.charge(true) }
 func (a *audit) charge(stormy bool) {
 	a.stopLoad()
 	defer func() { a.stopLoad = a.startLoad() }()
-	program := filepath.Join(*dir, "gy")
-	run(source(), "go", "build", "-buildvcs=false", "-o", program, "./examples/lanterna/gy")
-	for _, v := range []string{"v1", "v3"} {
-		run(source(), a.Binary, "build", "./examples/lanterna/"+v, "-o", filepath.Join(*dir, v+".wasm"))
-	}
-	b, end := a.annex("init", "--rules", filepath.Join(*dir, "v1.wasm"))
+	program, v3 := buildGateway(source(), "gy"), buildTariff(source(), a.Binary, "v3")
+	b, end := a.annex("init", "--rules", buildTariff(source(), a.Binary, "v1"))
 	defer end()
-	gateways, addresses := make([]*rig.Process, 3), make([]string, 3)
-	for g := range gateways {
-		addresses[g] = b.Address(len(voters) + g) // an observer's port, and this cluster has none
-		gateways[g] = b.Program(filepath.Join(b.home, "gateway-"+sites[g]), program, "--listen", addresses[g], "--credentials", b.home+"/caller", "--site", sites[g])
-		check(gateways[g].Start(0))
-	}
+	gateways := b.startGateways(program)
 	defer rig.Crash(gateways...)
 	// strike returns a gateway, which must not have ended by itself.
 	strike := func(g int) *rig.Process {
@@ -59,29 +65,8 @@ func (a *audit) charge(stormy bool) {
 		return gateways[g]
 	}
 
-	subscribers := make([]*subscriber, 200)
-	for i := range subscribers {
-		s := &subscriber{number: fmt.Sprint(447700900000 + i), paid: []int64{1e12, 1e6 + a.random.Int64N(60e6)}[min(i%4, 1)]}
-		must(b.operator.Call(context.Background(), "open", struct{ Account string }{s.number}, nil))
-		must(b.operator.Call(context.Background(), "topup", struct {
-			Account string
-			Amount  int64
-		}{s.number, s.paid}, nil))
-		subscribers[i] = s
-	}
-	var stops []func()
-	var requests atomic.Int64
-	for n := range 40 {
-		peer, twin := network.NewPeer(fmt.Sprint("pgw", n), addresses), network.NewPeer(fmt.Sprint("twin", n), addresses)
-		defer peer.Close()
-		defer twin.Close()
-		stops = append(stops, a.repeat(func(random *rand.Rand) {
-			a.converse(subscribers[random.IntN(len(subscribers))], random, func(r network.Request) network.Answer {
-				requests.Add(1)
-				return a.ask(peer, twin, r, random)
-			})
-		}))
-	}
+	subscribers := a.openSubscribers(b.operator)
+	stop := a.converseAll(b, subscribers)
 
 	var upgrading sync.WaitGroup
 	forgetful := b.shuffled(voters)[:3]
@@ -125,18 +110,70 @@ func (a *audit) charge(stormy bool) {
 		}
 		if round == 5 {
 			upgrading.Go(func() {
-				_, err := b.operator.Upgrade(context.Background(), must(os.ReadFile(filepath.Join(*dir, "v3.wasm"))), client.UpgradeOptions{}, nil)
+				_, err := b.operator.Upgrade(context.Background(), must(os.ReadFile(v3)), client.UpgradeOptions{}, nil)
 				a.mustSucceed(func() error { return err })
 			})
 		}
 	}
 	upgrading.Wait()
-	var stopping sync.WaitGroup
-	for _, stop := range stops {
-		stopping.Go(stop)
+	a.say("  %d requests were answered, and %d accounts ran dry", stop(), a.checkBills(b.operator, subscribers, launchPrices))
+}
+
+// gatewayAddresses are observers' ports, of which an annex has none.
+func (a *audit) gatewayAddresses() []string {
+	return []string{a.Address(len(voters)), a.Address(len(voters) + 1), a.Address(len(voters) + 2)}
+}
+
+func (a *audit) startGateways(program string) (gateways []*rig.Process) {
+	for g := range a.gatewayAddresses() {
+		gateways = append(gateways, a.startGateway(program, g))
 	}
-	stopping.Wait()
-	a.say("  %d requests were answered, and %d accounts ran dry", requests.Load(), a.checkBills(b.operator, subscribers))
+	return gateways
+}
+
+func (a *audit) startGateway(program string, g int) *rig.Process {
+	p := a.Program(filepath.Join(a.home, "gateway-"+sites[g]), program, "--listen", a.gatewayAddresses()[g], "--credentials", a.home+"/caller", "--site", sites[g])
+	check(p.Start(0))
+	return p
+}
+
+func (a *audit) openSubscribers(through *client.Client) []*subscriber {
+	subscribers := make([]*subscriber, 200)
+	for i := range subscribers {
+		s := &subscriber{number: fmt.Sprint(447700900000 + i), paid: []int64{1e12, 1e6 + a.random.Int64N(60e6)}[min(i%richEvery, 1)]}
+		must(through.Call(context.Background(), "open", struct{ Account string }{s.number}, nil))
+		must(through.Call(context.Background(), "topup", struct {
+			Account string
+			Amount  int64
+		}{s.number, s.paid}, nil))
+		subscribers[i] = s
+	}
+	return subscribers
+}
+
+// converseAll has forty peers use an annex's gateways. Its stop returns how many requests they made.
+func (a *audit) converseAll(b *audit, subscribers []*subscriber) (stop func() int64) {
+	addresses := b.gatewayAddresses()
+	var stops []func()
+	var requests atomic.Int64
+	for n := range 40 {
+		peer, twin := network.NewPeer(fmt.Sprint("pgw", n), addresses), network.NewPeer(fmt.Sprint("twin", n), addresses)
+		stop := a.repeat(func(random *rand.Rand) {
+			a.converse(subscribers[random.IntN(len(subscribers))], random, func(r network.Request) network.Answer {
+				requests.Add(1)
+				return a.ask(peer, twin, r, random)
+			})
+		})
+		stops = append(stops, func() { stop(); peer.Close(); twin.Close() })
+	}
+	return func() int64 {
+		var stopping sync.WaitGroup
+		for _, stop := range stops {
+			stopping.Go(stop)
+		}
+		stopping.Wait()
+		return requests.Load()
+	}
 }
 
 // harass kills, stops or pauses a gateway, and brings it back.
@@ -211,21 +248,18 @@ func (a *audit) ask(peer, twin *network.Peer, r network.Request, random *rand.Ra
 }
 
 // checkBills compares every account with what the network was told, and returns how many cannot pay for a message.
-func (a *audit) checkBills(through *client.Client, subscribers []*subscriber) (dry int) {
-	type bill struct {
-		Balance, Overrun int64
-		Seconds          int64 `json:"voice_used"`
-		Messages         int64 `json:"sms_used"`
-	}
+func (a *audit) checkBills(through *client.Client, subscribers []*subscriber, at prices) (dry int) {
 	for _, s := range subscribers {
 		want := bill{Seconds: s.seconds.Load(), Messages: s.messages.Load()}
-		want.Balance = s.paid - want.Seconds*secondPrice - want.Messages*messagePrice
+		cost := (want.Seconds-s.billed.Seconds)*at.second + (want.Messages-s.billed.Messages)*at.message
+		want.Balance = ((s.billed.Balance+s.paid)*1000 - cost) / 1000
+		s.billed, s.paid = want, 0
 		var got bill
 		must(through.Call(context.Background(), "account", struct{ Account string }{s.number}, &got))
 		if got != want {
 			a.fail("diameter", "account %s is %+v, and the network was told %+v", s.number, got, want)
 		}
-		if got.Balance < messagePrice {
+		if got.Balance < at.message/1000 {
 			dry++
 		}
 	}

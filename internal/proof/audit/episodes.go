@@ -51,7 +51,7 @@ var episodes = map[string]func(*audit){
 	"skew": (*audit).skew, "gamble": (*audit).gamble, "quarrel": (*audit).quarrel, "squall": (*audit).squall, "fright": (*audit).fright,
 	"silence": (*audit).silence, "impatience": (*audit).impatience, "hush": (*audit).hush,
 	"sidedoor": (*audit).sideDoor, "canopy": (*audit).canopy, "mildew": (*audit).mildew, "taint": (*audit).taint,
-	"midnight": (*audit).midnight,
+	"midnight": (*audit).midnight, "vigil": (*audit).vigil, "ordeal": (*audit).ordeal, "voyage": (*audit).voyage,
 }
 
 // open episodes show known issues, and fail. They run only when they are named.
@@ -65,6 +65,7 @@ var amongNine = map[string]func(*audit){
 	"spare": (*audit).spare, "silence": (*audit).silence, "impatience": (*audit).impatience, "tumult": (*audit).tumult,
 	"crash": (*audit).crash, "blackout": (*audit).blackout, "pause": (*audit).pause, "partition": (*audit).partition,
 	"rolling": (*audit).rolling, "stammer": (*audit).stammer, "margin": (*audit).margin, "hush": (*audit).hush,
+	"vigil": (*audit).vigil, "ordeal": (*audit).ordeal, "voyage": (*audit).voyage, "batch": (*audit).batch,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.

@@ -79,17 +79,18 @@ func (a *audit) attempt(c *history.Command, replica int, direct bool) history.At
 		deadline = a.began.Add(c.Made + patience)
 	}
 	return a.record(c, func() (got history.Attempt) {
+		via := "client"
 		switch {
 		case c.Args.Token%5 == 0 && !c.Guest && (*upgrades == 0 || !keyed(c)): // a key's receipt takes memory for a day
-			got = a.viaHTTP(web, replica, c)
-			got.Via, got.Replica = "http", roster[replica]
+			got, via = a.withKey(web, replica, c)
+			got.Replica = roster[replica]
 		case direct:
-			got = a.viaGRPC(replica, c, deadline)
-			got.Via, got.Replica = "grpc", roster[replica]
+			got, via = a.byGRPC(replica, c, deadline)
+			got.Replica = roster[replica]
 		default:
 			got = a.viaClient(replica, c, deadline)
-			got.Via = "client"
 		}
+		got.Via = via
 		if got.Answer == nil && !got.Retryable {
 			a.fail("retryable", "token %d, %s: %+v", c.Args.Token, c.Method, got)
 		}
@@ -119,7 +120,7 @@ func (a *audit) keep(c *history.Command, got history.Attempt) int {
 
 // insist sends a command until it is answered, and reports whether it was.
 func (a *audit) insist(c *history.Command, limit time.Duration) bool {
-	return a.insistOn(members, c, limit)
+	return a.insistOn(a.doors(), c, limit)
 }
 
 func (a *audit) insistOn(replicas []int, c *history.Command, limit time.Duration) bool {
@@ -130,11 +131,12 @@ func (a *audit) insistOn(replicas []int, c *history.Command, limit time.Duration
 func (a *audit) send(c *history.Command, random *rand.Rand) {
 	var twin sync.WaitGroup
 	defer twin.Wait()
-	if other := members[random.IntN(len(members))]; keyed(c) && random.IntN(20) == 0 && *upgrades == 0 {
+	doors := a.doors()
+	if other := doors[random.IntN(len(doors))]; keyed(c) && random.IntN(20) == 0 && *upgrades == 0 {
 		twin.Go(func() { a.attempt(c, other, true) })
 	}
 	for try := range 3 {
-		got := a.attempt(c, members[random.IntN(len(members))], random.IntN(5) == 0)
+		got := a.attempt(c, doors[random.IntN(len(doors))], random.IntN(5) == 0)
 		if *upgrades > 0 && keyed(c) && got.Unknown {
 			a.insist(c, patience) // now, since its receipt will be gone by the end
 		}
@@ -168,7 +170,7 @@ func (a *audit) startLoad() (stop func()) {
 }
 
 // insistAll gets an answer to every command. The run cannot be judged without them.
-func (a *audit) insistAll(commands []*history.Command) { a.insistAt(members, commands) }
+func (a *audit) insistAll(commands []*history.Command) { a.insistAt(a.doors(), commands) }
 
 func (a *audit) insistAt(replicas []int, commands []*history.Command) {
 	var group errgroup.Group

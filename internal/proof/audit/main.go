@@ -23,6 +23,7 @@ var (
 	part     = flag.String("part", "1/1", "run only this part of the episodes, so that several runs can share them")
 	upgrades = flag.Int("upgrades", 0, "in place of faults, run this many upgrades in a row")
 	changes  = flag.Int("changes", 0, "in place of the episodes, change the binaries and the level, and then the voters this many times")
+	rolling  = flag.Bool("roll", false, "start on the last release, and roll to this one before the episodes")
 	cluster  = flag.String("cluster", "", "start and harm nothing: audit the running cluster whose caller/ and operator/ are in this folder")
 	size     = flag.Int("voters", 7, "7, or 9 for the episodes that suit three voters to a site")
 	rate     = flag.Int("rate", 1500, "commands a second")
@@ -47,6 +48,9 @@ func main() {
 	} else if *size != 7 {
 		log.Fatal("-voters must be 7, or else 9 without -changes and -cluster")
 	}
+	if *rolling && (*changes > 0 || *upgrades > 0 || *cluster != "") {
+		log.Fatal("-roll cannot go with -changes, -upgrades or -cluster")
+	}
 	if *dir == "" {
 		*dir = must(os.MkdirTemp("", "audit-"))
 	}
@@ -64,6 +68,9 @@ func main() {
 		a.launch(build())
 	}
 	a.begin()
+	if *rolling {
+		a.cross()
+	}
 	switch {
 	case a.remote():
 		a.operate(length)
@@ -79,6 +86,7 @@ func main() {
 		log.Fatalf("FAILED: the logs and the history are in %s", *dir)
 	}
 	check(os.RemoveAll(filepath.Join(*dir, "source")))
+	check(os.RemoveAll(filepath.Join(*dir, "first.source")))
 	log.Printf("passed: the logs and the history are in %s", *dir)
 }
 

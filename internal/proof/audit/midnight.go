@@ -7,9 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"example.com/rulebook/api/protocol"
@@ -21,12 +19,29 @@ import (
 // midnight runs a prepaid business on a cluster of its own. All subscribers renew as a scheduled version begins, which fails for a fifth of them.
 // Then come a job, a rollback, a new sheet, a rewrite that does damage, and its mend. A fault falls on each.
 func (a *audit) midnight() {
+	a.inBusiness(func(p *prepaid) {
+		if p.spendNight(p.hardships(), func() {}) {
+			p.checkRecord()
+		}
+	})
+}
+
+var firstTariff = steps.Version{Edition: 1, Surcharge: 10}
+
+// inBusiness starts the prepaid cluster, which gets the load by every way in while do runs.
+func (a *audit) inBusiness(do func(*prepaid)) {
 	a.stopLoad()
 	defer func() { a.stopLoad = a.startLoad() }()
-	first := steps.Version{Edition: 1, Surcharge: 10}
-	b, end := a.annex("init", "--rules", a.edition(first))
+	b, end := a.annex("init", "--rules", a.edition(firstTariff))
 	defer end()
-	p := &prepaid{audit: b, judge: a, asked: []steps.Version{first}}
+	defer a.absorb(b)
+	defer b.useEveryWay(a.Binary)()
+	b.tokens.Store(a.tokens.Add(1) - 1) // so that the name of its one guest is new
+	do(&prepaid{audit: b, asked: []steps.Version{firstTariff}})
+}
+
+// spendNight fills the record, and reports whether it can be checked. It calls atDawn once the last fault is over.
+func (p *prepaid) spendNight(faults []hardship, atDawn func()) (ok bool) {
 	stopListening := inBackground(p.listen)
 
 	midnight := p.scheduleTariff(steps.Version{Edition: 2, Surcharge: 20})
@@ -35,10 +50,10 @@ func (a *audit) midnight() {
 	p.copyDisks(voters...)
 	p.mustAllServe()
 	const jobs = 2
-	p.endure(
-		awaitTime(midnight.Add(time.Duration(a.random.IntN(400)-50)*time.Millisecond)), // so most often amid the renewals
+	p.endure(p.deal(faults),
+		awaitTime(midnight.Add(time.Duration(p.random.IntN(400)-50)*time.Millisecond)), // so most often amid the renewals
 		p.gift(1),
-		func(func()) error { return errorOf(p.operator.Rollback(context.Background(), p.expect(first))) },
+		func(func()) error { return errorOf(p.operator.Rollback(context.Background(), p.expect(firstTariff))) },
 		p.surcharge(steps.Version{Edition: 1, Surcharge: 30}),
 		p.change(steps.Version{Edition: 4, Surcharge: 40, KeepOld: true}),
 		p.gift(jobs),
@@ -46,19 +61,14 @@ func (a *audit) midnight() {
 		func(func()) error { return p.operator.DropTable(context.Background(), "record@1") },
 	)
 	stopTrading()
+	atDawn()
+	p.resendOld(p.history.Commands)
 
 	p.mustRest()
 	p.callAll("look", steps.Args{})
 	p.readEachVoter()
 	stopListening()
-	if p.listDecisions(jobs) {
-		p.checkRecord()
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for fault, n := range b.faults {
-		a.faults[fault] += n
-	}
+	return p.listDecisions(jobs)
 }
 
 func inBackground(work func(context.Context)) (stop func()) {
@@ -154,12 +164,10 @@ func (p *prepaid) change(v steps.Version) deed {
 	}
 }
 
-// endure has a fault fall on each deed as it begins. It deals every kind in turn, to the leader and two others.
-func (p *prepaid) endure(deeds ...deed) {
-	faults := p.hardships()
-	p.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+// endure has a fault fall on each deed as it begins. It deals every kind in turn, to the leader and as many others as may fail.
+func (p *prepaid) endure(faults []hardship, deeds ...deed) {
 	for i, do := range deeds {
-		order, done := p.lineup(), make(chan error)
+		few, done := p.mostThatMayFail(), make(chan error)
 		begun, began := context.WithCancel(context.Background())
 		go func() {
 			err := do(began)
@@ -167,9 +175,9 @@ func (p *prepaid) endure(deeds ...deed) {
 			done <- err
 		}()
 		<-begun.Done()
-		faults[i%len(faults)](order[:3])
+		faults[i%len(faults)](few)
 		if err := <-done; err != nil {
-			p.judge.fail("steps", "deed %d of the operator: %v", i+1, err)
+			p.fail("steps", "deed %d of the operator: %v", i+1, err)
 			return // or the next would wait for ever for this one's version
 		}
 		p.mustAllServe()
@@ -177,49 +185,9 @@ func (p *prepaid) endure(deeds ...deed) {
 	}
 }
 
-func (p *prepaid) hardships() []func(three []int) {
-	restart := func(meanwhile func(three ...int)) func([]int) {
-		return func(three []int) {
-			p.kill(three...)
-			meanwhile(three...)
-			p.startSnapshots(others(three)[:2]...)()
-			p.start(three...)
-		}
-	}
-	return []func([]int){
-		restart(func(...int) { p.linger(2 * time.Second) }),
-		restart(p.wipe),
-		restart(p.putBack),
-		func(three []int) {
-			p.freeze(three...)
-			time.Sleep(2 * time.Second)
-			p.linger(2 * time.Second)
-			p.signal("resume", syscall.SIGCONT, three...)
-		},
-		func(three []int) {
-			defer p.isolate("both", three...)()
-			time.Sleep(2 * time.Second)
-			p.linger(2 * time.Second)
-		},
-		func([]int) {
-			p.blackedOut.Store(true)
-			p.kill(voters...)
-			p.linger(2 * time.Second)
-			p.start(voters...)
-		},
-	}
-}
-
 // mustAllServe waits until every voter serves, and has finished any job or migration.
 func (p *prepaid) mustAllServe() {
-	waiting := slices.Clone(voters)
-	if !eventually(patience, func() bool {
-		waiting = slices.DeleteFunc(waiting, func(i int) bool {
-			s := p.account(i)
-			return s.State == status.Serving && s.Migration == nil
-		})
-		return len(waiting) == 0
-	}) {
-		p.judge.fail("recovery", "with steps to run, %v do not recover: %+v", names(waiting), p.status(waiting[0]))
+	if waiting := p.unready(func(s status.Status) bool { return s.State == status.Serving && s.Migration == nil }); len(waiting) > 0 {
+		p.fail("recovery", "with steps to run, %v do not recover: %+v", names(waiting), p.status(waiting[0]))
 	}
 }

@@ -8,13 +8,11 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/audit/history"
 	"example.com/rulebook/internal/proof/audit/steps"
 )
 
@@ -23,53 +21,45 @@ const subscribers = 4000
 
 // prepaid is a second cluster that runs the rules of package steps, and the record of what it has said.
 type prepaid struct {
-	*audit        // of that cluster
-	judge  *audit // of the whole run
-
-	asked      []steps.Version // by the operator, in order
-	blackedOut atomic.Bool     // the present deed's fault is a power cut of every voter
+	*audit
+	asked []steps.Version // by the operator, in order
 
 	recording sync.Mutex
 	record    steps.Record
-	inDoubt   int
 }
 
-// call records a call's answer. One that gets none may have run, and the feed then says so.
-func (p *prepaid) call(method string, args steps.Args) (answered bool) {
-	args.Token = int64(p.tokens.Add(1))
-	told := steps.Call{Method: method, Args: args}
-	got, err := p.clients[int(args.Token)%len(p.clients)].Call(context.Background(), method, args, &told.Reply)
-	p.recording.Lock()
-	defer p.recording.Unlock()
-	switch e, _ := errors.AsType[*client.Error](err); {
-	case err == nil:
-		told.Index, told.Time, told.Version, told.Outcome = got.Index, got.Time.UnixNano(), got.Version, feed.Outcome(got.Outcome)
-		p.record.Answers = append(p.record.Answers, told)
-	case e != nil && (e.Retryable || e.Unknown):
-		p.inDoubt++
-	default:
-		p.judge.fail("steps", "%s %+v was refused: %v", method, args, err)
+// order adds a call to the history.
+func (p *prepaid) order(method string, args steps.Args) *history.Command {
+	c := p.command(method, history.Args{})
+	args.Token = int64(c.Args.Token)
+	c.Other = args
+	return c
+}
+
+// noteAnswers gives the record every answer in the history.
+func (p *prepaid) noteAnswers() {
+	for _, c := range p.history.Commands {
+		for _, attempt := range c.Attempts {
+			if got := attempt.Answer; got != nil {
+				r := got.Reply
+				p.record.Answers = append(p.record.Answers, steps.Call{
+					Index: got.Index, Time: got.Time, Version: got.Version, Method: c.Method, Args: c.Other.(steps.Args), Outcome: feed.Outcome(got.Outcome),
+					Reply: steps.Reply{Balance: r.Balance, Region: r.Region, Minutes: r.Minutes, Trail: r.Trail, Bills: r.Bills, Renew: r.Renew, Expire: r.Expire},
+				})
+			}
+		}
 	}
-	return err == nil
+	p.record.Complete = true
 }
 
 // callAll requires an answer for each subscriber.
 func (p *prepaid) callAll(method string, args steps.Args) {
-	var calls errgroup.Group
-	calls.SetLimit(500)
+	var calls []*history.Command
 	for n := range subscribers {
-		own := args
-		own.Key = strconv.Itoa(n)
-		calls.Go(func() error {
-			if !p.call(method, own) {
-				return errors.New(own.Key)
-			}
-			return nil
-		})
+		args.Key = strconv.Itoa(n)
+		calls = append(calls, p.order(method, args))
 	}
-	if key := calls.Wait(); key != nil {
-		p.judge.fail("steps", "%s got no answer for %v", method, key)
-	}
+	p.insistAll(calls)
 }
 
 // trade sends calls at the audit's rate until ctx ends, and waits for their answers. A few subscribers get most of them.
@@ -83,7 +73,8 @@ func (p *prepaid) trade(ctx context.Context) {
 		for range *rate / 100 {
 			method, soon := methods[p.draws.IntN(len(methods))], time.Now().Add(time.Duration(p.draws.IntN(3))*time.Second)
 			args := steps.Args{Key: key(), To: key(), Amount: p.draws.Int64N(1000), At: soon.Truncate(time.Second).UnixNano(), Every: int64(time.Second), Renewals: 3}
-			calls.Go(func() { p.call(method, args) })
+			c, own := p.order(method, args), rand.New(rand.NewPCG(p.draws.Uint64(), 2))
+			calls.Go(func() { p.send(c, own) })
 		}
 	}
 }
@@ -118,7 +109,7 @@ func (p *prepaid) listen(ctx context.Context) {
 			return
 		}
 		if e, _ := errors.AsType[*client.Error](err); e == nil || !e.Retryable {
-			p.judge.fail("steps", "the feed ends after index %d: %v", through, err)
+			p.fail("steps", "the feed ends after index %d: %v", through, err)
 			return
 		}
 	}
@@ -134,7 +125,7 @@ func (p *prepaid) readEachVoter() {
 		config.Replicas, config.Pinned = p.places[i:i+1], true
 		c := must(client.New(config))
 		if _, err := p.read(ctx, c, client.FeedQuery{After: p.account(i).Feed.Oldest, Until: last}); err != nil {
-			p.judge.fail("steps", "reading the feed of %s: %v", roster[i], err)
+			p.fail("steps", "reading the feed of %s: %v", roster[i], err)
 		}
 		c.Close()
 	}
@@ -163,7 +154,7 @@ func (p *prepaid) mustRest() {
 		return later != nil && later[0].Index == p.record.AtRest[0].Index
 	}) {
 		s := p.account(p.lineup()[0])
-		p.judge.fail("steps", "the cluster does not come to rest: %s is at index %d, with %+v and %+v", s.Name, s.Index, s.Timers, s.Migration)
+		p.fail("steps", "the cluster does not come to rest: %s is at index %d, with %+v and %+v", s.Name, s.Index, s.Timers, s.Migration)
 	}
 }
 
@@ -176,7 +167,7 @@ func (p *prepaid) listDecisions(jobs int) (ok bool) {
 		p.record.Jobs = append(p.record.Jobs, steps.Job{Index: j.Index, Time: j.StartedAt.UnixNano(), Amount: gift.Amount, Failed: j.Failed})
 	}
 	if len(listed) != len(p.asked) || len(p.record.Jobs) != jobs {
-		p.judge.fail("steps", "%d versions and %d jobs were asked for, and there are %+v and %+v", len(p.asked), jobs, listed, p.record.Jobs)
+		p.fail("steps", "%d versions and %d jobs were asked for, and there are %+v and %+v", len(p.asked), jobs, listed, p.record.Jobs)
 		return false
 	}
 	for i, v := range p.asked {
@@ -190,12 +181,14 @@ func (p *prepaid) listDecisions(jobs int) (ok bool) {
 
 // checkRecord replays the record. If that is sound, it plants violations there, and each must be found.
 func (p *prepaid) checkRecord() {
-	p.say("  checking %d answers, %d calls in doubt and %d indexes, with %v", len(p.record.Answers), p.inDoubt, p.record.Through(), p.record.Count())
+	p.noteAnswers()
+	p.say("  checking %d commands, %d indexes and %d exports, with %v\n%s", len(p.history.Commands), p.record.Through(), len(p.record.Exports), p.record.Count(), p.tally())
+	p.failAll("", history.CheckCalls(&p.history))
 	if v := p.record.Check(); v != nil {
-		p.judge.fail("steps", "%v", v)
+		p.fail("steps", "%v", v)
 	} else if p.record.AtRest == nil {
 		return // which has been reported
 	} else if missed := p.record.Missed(); missed != nil {
-		p.judge.fail("steps", "the checks do not find these, when they are planted: %q", missed)
+		p.fail("steps", "the checks do not find these, when they are planted: %q", missed)
 	}
 }

@@ -36,10 +36,7 @@ func (a *audit) install(binary string, replicas ...int) {
 
 // found starts seven voters and an observer of the last release, in seats, so that more can join them.
 func (a *audit) found(binary string) {
-	shop, home, old := must(rig.Open("")), filepath.Join(*dir, "cluster"), filepath.Join(*dir, "first")
-	unpack(lastRelease, old+".source")
-	compile(old+".source", old)
-	check(os.RemoveAll(old + ".source"))
+	shop, home, old := must(rig.Open("")), filepath.Join(*dir, "cluster"), lastBinary()
 	shop.Binary = old
 	a.Mesh, a.template = &mesh.Mesh{Workshop: shop}, must(os.ReadFile(filepath.Join(*dir, "rules.wasm")))
 	roster, observers, members = nil, []int{mesh.Size}, members[:mesh.Size+1]
@@ -91,13 +88,10 @@ func (a *audit) reshape(times int) {
 
 // levels mixes the two releases under faults, goes back, and goes forward again. The level may rise only once every voter has the new one.
 func (a *audit) levels() {
-	old := filepath.Join(*dir, "first")
+	old := lastBinary()
 	roll := func(binary string, replicas ...int) {
-		a.did("install "+filepath.Base(binary), replicas...)
-		a.install(binary, replicas...)
 		for _, i := range replicas {
-			[]func(...int){a.terminate, a.slay, a.kill}[a.random.IntN(3)](i)
-			a.start(i)
+			a.replace(binary, i)
 			a.mustAnswer("a new binary", i)
 		}
 	}

@@ -51,6 +51,16 @@ func Check(h *History) []Violation {
 	return c.violations
 }
 
+// CheckCalls makes those checks of the commands that hold whatever the rules are.
+func CheckCalls(h *History) []Violation {
+	c := &checker{History: h}
+	c.order(c.executions())
+	c.minorities()
+	c.histories()
+	c.receipts()
+	return c.violations
+}
+
 func (c *checker) fail(check, format string, args ...any) {
 	c.violations = append(c.violations, Violation{check, fmt.Sprintf(format, args...)})
 }

@@ -42,6 +42,9 @@ type Reply struct {
 	Now     int64  `json:"now"`
 	Calls   int64  `json:"calls"`
 	Noise   uint64 `json:"noise"`
+
+	// Only the rules of package steps give these.
+	Region, Minutes, Trail, Bills, Renew, Expire int64 `json:",omitempty"`
 }
 
 // Answer is what a command that ran got back.
@@ -69,7 +72,9 @@ type Attempt struct {
 type Command struct {
 	Method string
 	Args   Args
-	Made   time.Duration
+	// Other, if it is set, is sent in place of Args, to other rules. Only CheckCalls can judge such a command.
+	Other any `json:",omitempty"`
+	Made  time.Duration
 	// Caller, if it is set, is the name that the feed must show.
 	Caller string `json:",omitempty"`
 	// Loose is set for a top-up that is never resent. It has an account of its own,
@@ -82,6 +87,14 @@ type Command struct {
 	// Probe is set if it asks whether a replica serves, so that it must not wait behind the load for one of our own connections.
 	Probe    bool `json:",omitempty"`
 	Attempts []Attempt
+}
+
+// Sent returns the arguments to send.
+func (c *Command) Sent() any {
+	if c.Other != nil {
+		return c.Other
+	}
+	return c.Args
 }
 
 // Answer returns the first answer, or nil.
@@ -105,7 +118,7 @@ func (c *Command) InDoubt() bool {
 }
 
 // Reads reports whether the command changes nothing.
-func (c *Command) Reads() bool { return c.Method == "read" || c.Method == "pry" }
+func (c *Command) Reads() bool { return c.Method == "read" || c.Method == "pry" || c.Method == "look" }
 
 // Settings are what the audit wrote into a module.
 type Settings struct {

@@ -31,6 +31,11 @@ func (r *Record) Check() *Violation {
 		}
 		answers[a.Index] = append(answers[a.Index], a)
 	}
+	for _, x := range r.Exports {
+		if x.Index > r.through {
+			return broken(WrongExport, "%s is of index %d, and the feed ends at %d", x.Source, x.Index, r.through)
+		}
+	}
 	if len(r.AtRest) > 0 && r.AtRest[0].Index > r.through {
 		return broken(WrongFeed, "it ends at index %d, and the cluster came to rest at %d", r.through, r.AtRest[0].Index)
 	}
@@ -54,6 +59,9 @@ func (m *model) checkIndex(answers []Call) (v *Violation) {
 		if m.tokens[l.Args.Token] {
 			return broken(WrongFeed, "%+v has run before", l.Call)
 		}
+		if m.Complete && len(answers) == 0 {
+			return broken(WrongFeed, "%+v ran, though it was refused or never sent", l.Call)
+		}
 		m.tokens[l.Args.Token] = true
 		v = cmp.Or(v, m.checkCall(l.Call, l.Events))
 	}
@@ -62,6 +70,11 @@ func (m *model) checkIndex(answers []Call) (v *Violation) {
 			v = cmp.Or(v, m.checkCall(a, l.Events))
 		} else if a != l.Call {
 			v = cmp.Or(v, broken(WrongFeed, "it has %+v, and a caller was told %+v", l.Call, a))
+		}
+	}
+	for _, x := range m.Exports {
+		if x.Index == m.index {
+			v = cmp.Or(v, m.checkExport(x))
 		}
 	}
 	if len(m.AtRest) > 0 && m.AtRest[0].Index == m.index {

@@ -3,6 +3,7 @@ package steps
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // A forgery spoils one line of a sound record, or the record around it. It reports false if the line does not suit it.
@@ -65,10 +66,43 @@ var forgeries = []forgery{
 	}},
 }
 
+var ranThoughRefused = forgery{"a refused write that ran", WrongFeed, func(r *Record, l *Line) bool {
+	if l.Method != "" {
+		r.Answers = slices.DeleteFunc(slices.Clone(r.Answers), func(c Call) bool { return c == l.Call })
+	}
+	return l.Method != ""
+}}
+
+// inLastExport spoils an account in the last export.
+func inLastExport(spoil func(x *Export, key string)) func(*Record, *Line) bool {
+	return func(r *Record, _ *Line) bool {
+		r.Exports = slices.Clone(r.Exports)
+		x := &r.Exports[len(r.Exports)-1]
+		x.holdings = maps.Clone(x.holdings)
+		spoil(x, slices.Min(slices.Collect(maps.Keys(x.holdings))))
+		return true
+	}
+}
+
+var forgedExports = []forgery{
+	{"an export that lacks an account", WrongExport, inLastExport(func(x *Export, key string) { delete(x.holdings, key) })},
+	{"an export with an account too many", WrongExport, inLastExport(func(x *Export, key string) { x.holdings["nobody"] = x.holdings[key] })},
+	{"an export with overdue timers", WrongExport, inLastExport(func(x *Export, _ string) { x.Time = x.Time.Add(time.Hour) })},
+	{"an export of the wrong version", WrongExport, inLastExport(func(x *Export, _ string) { x.Version += 2 })},
+	{"an export that lacks a table", WrongExport, inLastExport(func(x *Export, _ string) { x.cards = nil })},
+}
+
 // Missed plants each kind of violation in a copy of a sound record that has come to rest.
 // It returns those that Check does not name rightly, and those for which the record has no place.
 func (r *Record) Missed() (names []string) {
-	for _, f := range forgeries {
+	all := slices.Clone(forgeries)
+	if r.Complete {
+		all = append(all, ranThoughRefused)
+	}
+	if len(r.Exports) > 0 {
+		all = append(all, forgedExports...)
+	}
+	for _, f := range all {
 		if v := r.forged(f).Check(); v == nil || f.caughtAs != "" && v.Kind != f.caughtAs {
 			names = append(names, f.name)
 		}

@@ -23,6 +23,7 @@ const (
 	WrongFeed    = "wrong feed" // it differs between replicas or from an answer, has a hole, or repeats a write
 	Unfinished   = "unfinished" // the background stopped with work left
 	WrongCount   = "wrong count"
+	WrongExport  = "wrong export"
 )
 
 // Violation is a broken promise.
@@ -36,8 +37,13 @@ func broken(kind, format string, args ...any) *Violation {
 
 // Args are those of every method. Each write has a Token of its own. Times are in nanoseconds.
 type Args struct {
-	Key, To                            string
-	Token, Amount, At, Every, Renewals int64
+	Key      string `json:"key"`
+	To       string `json:"to"`
+	Token    int64  `json:"token"`
+	Amount   int64  `json:"amount"`
+	At       int64  `json:"at"`
+	Every    int64  `json:"every"`
+	Renewals int64  `json:"renewals"`
 }
 
 // Reply is that of every method.
@@ -96,6 +102,9 @@ type Record struct {
 	Versions []Version // from version 1
 	Jobs     []Job
 	Answers  []Call
+	Exports  []Export
+	// Complete says that every write which was in doubt has been sent again and answered. Any other was refused, and must not have run.
+	Complete bool
 	// AtRest has statuses from when the background had finished, and no timer was left to come due. They all have one index.
 	AtRest []status.Status
 	// Cramped says that the quota may have been full. A call that writes nothing may then see steps that are not stored, and run again later.

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/proof/audit/mesh"
+)
+
+// lastSource unpacks the last release, and returns its folder.
+var lastSource = sync.OnceValue(func() string {
+	folder := filepath.Join(*dir, "first.source")
+	unpack(lastRelease, folder)
+	return folder
+})
+
+// lastBinary builds the last release's rulebook, and returns its path.
+var lastBinary = sync.OnceValue(func() string {
+	binary := filepath.Join(*dir, "first")
+	compile(lastSource(), binary)
+	return binary
+})
+
+// create makes a cluster's folders with init or restore.
+func (a *audit) create(home string, members int, args ...string) {
+	a.replicas = must(a.Make(home, members, args...))
+}
+
+// createOld is create with the last release, which the replicas run until install gives them another.
+func (a *audit) createOld(home string, members int, args ...string) {
+	current := a.Binary
+	a.Binary = lastBinary()
+	a.create(home, members, args...)
+	a.Binary = current
+	for i, r := range a.replicas {
+		a.replicas[i] = a.Program(r.Dir, mesh.Binary(r), "serve", "--dir", r.Dir)
+		a.install(lastBinary(), i)
+	}
+}
+
+// replace restarts a replica on another binary, more or less gently.
+func (a *audit) replace(binary string, replica int) {
+	a.did("install "+filepath.Base(binary), replica)
+	a.install(binary, replica)
+	[]func(...int){a.terminate, a.slay, a.kill}[a.random.IntN(3)](replica)
+	a.start(replica)
+}
+
+// rollVoters takes the voters to this release one by one, with a hardship after each. It calls busy before every step.
+// Only this release returns from a full disk, so only its disks are filled.
+func (a *audit) rollVoters(busy func()) {
+	order, faults := a.shuffled(voters), a.deal(a.hardships())
+	a.copyDisks(voters...)
+	for n, i := range order {
+		a.mustReturn()
+		busy()
+		a.replace(a.Binary, i)
+		a.mustReturn()
+		a.suffer(faults[n%len(faults)])
+		if n+1 == len(voters)/2 {
+			a.fillSome(order[:n+1])
+		}
+	}
+}
+
+// raiseUnder raises the level just as a hardship falls. Then disks of the last release return, and every voter must have the level.
+func (a *audit) raiseUnder(fault hardship) {
+	few, raised := a.mostThatMayFail(), make(chan error)
+	a.did("raise the level")
+	go func() {
+		var err error
+		eventually(patience, func() bool {
+			_, err = a.operator.RaiseLevel(context.Background(), nextLevel)
+			return err == nil
+		})
+		raised <- err
+	}()
+	a.linger(30 * time.Millisecond)
+	fault(few)
+	if err := <-raised; err != nil {
+		a.fail("format", "the level does not rise: %v", err)
+	}
+	a.mustReturn()
+	a.suffer(func(few []int) {
+		a.kill(few...)
+		a.putBack(few...)
+		a.start(few...)
+	})
+	if behind := a.unready(func(s status.Status) bool { return s.Level == nextLevel }); len(behind) > 0 {
+		a.fail("format", "%v lack the level that was raised", names(behind))
+	}
+}
+
+// cross takes the cluster and its archivers from the last release to the next level, through rewrites and every hardship.
+// The command lines of both releases call it meanwhile, and one archive must span it all.
+func (a *audit) cross() {
+	a.say("episode cross")
+	defer a.useEveryWay(a.Binary, lastBinary())()
+	program := filepath.Join(*dir, "archiver")
+	check(os.Symlink(lastBinary(), program))
+	s := a.startArchiveBy(program, must(os.MkdirTemp(*dir, "archive-")))
+	var waits []func() error
+	doors := a.shuffled(observers)
+	a.rollVoters(func() {
+		a.sweeping(&waits)
+		if len(doors) > 0 {
+			a.replace(a.Binary, doors[0])
+			doors = slices.Delete(doors, 0, 1)
+		}
+	})
+	if errorOf(a.operator.RaiseLevel(context.Background(), nextLevel)) == nil {
+		a.fail("format", "the level rose while the archivers lacked it")
+	}
+	check(os.Remove(program))
+	check(os.Symlink(a.Binary, program))
+	for _, archiver := range s.archivers {
+		a.bounce("archive", archiver)
+	}
+	a.mustRecover("a roll")
+	a.sweeping(&waits)
+	time.Sleep(3 * time.Second) // for the archivers' reports, so that the first try is the one that meets the fault
+	a.raiseUnder(a.deal(a.everyHardship())[0])
+	a.mustAllSucceed(waits)
+	a.mustRecover("raising the level")
+	a.mustRestore(s, a.checkArchive(s))
+	a.retireArchive(s)
+	a.checkLogs()
+}
