@@ -70,6 +70,7 @@ func newOffice(t *Tariff) *office {
 func (b Business) Register() {
 	o := newOffice(&b.tariff)
 	rules := rulesOf(o.book, payments[layout3]{o.topup, o.refund, o.charge, o.usage, o.creditControl, o.buy, o.transfer}, o.statement)
+	rules.Convert = sdk.From(toLayout3)
 	rules.Methods = append(rules.Methods,
 		sdk.Write("subscribe", "Has an account buy an offer at a time, and every 30 days after it. No offer ends the plan.", o.subscribe),
 		sdk.Write("enrol", "Subscribes up to 32 consecutive accounts.", o.enrol),

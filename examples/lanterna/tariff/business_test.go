@@ -47,6 +47,18 @@ func TestAPlanRenewsUntilTheMoneyRunsOutAndTheRestExpires(t *testing.T) {
 	expectEvents(t, book, "2032-12-03 goodwill 7 7")
 }
 
+func TestV6ConvertsLayout2AsV5Does(t *testing.T) {
+	converted := func(by string) string {
+		book := sdktest.Start(t, "../v3")
+		book.Call("provision", `{"first": 1, "count": 1}`).OK(nil)
+		book.Upgrade(by)
+		return book.Record("1").String()
+	}
+	if got, want := converted("../v6"), converted("../v5"); got != want {
+		t.Errorf("the account became\n%s, and not\n%s", got, want)
+	}
+}
+
 func TestAMendedAccountIsAsIfTheRewriteHadBeenSound(t *testing.T) {
 	story := func(second, third string, options ...sdktest.Option) (between int64, last string) {
 		book := sdktest.Start(t, "../v1")
