@@ -247,7 +247,7 @@ func (a *audit) ask(peer, twin *network.Peer, r network.Request, random *rand.Ra
 	return got
 }
 
-// checkBills compares every account with what the network was told, and returns how many cannot pay for a message.
+// checkBills compares every account with what the network was told since its last bill, and returns how many cannot pay for a message.
 func (a *audit) checkBills(through *client.Client, subscribers []*subscriber, at prices) (dry int) {
 	for _, s := range subscribers {
 		want := bill{Seconds: s.seconds.Load(), Messages: s.messages.Load()}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/client"
 )
 
 // A hardship is a fault that begins at once and is undone when it returns. It is given as many voters as may fail, with the leader first.
@@ -122,13 +123,21 @@ func (a *audit) mustReturn() {
 	}
 }
 
+// nthRewrite begins a rewrite, unless one is under way. Only every third is slow, since each check of an archive replays them all.
+func (a *audit) nthRewrite(waits *[]func() error) {
+	if a.outlook().Migration == nil {
+		flaw := []string{"none", "slow", "none"}[len(*waits)%3]
+		*waits = append(*waits, a.submit(a.next(1, flaw), client.UpgradeOptions{}, client.Active))
+	}
+}
+
 // ordeal has every hardship fall on a rewrite, while calls come by every way in, an archive is kept and exports are taken.
 func (a *audit) ordeal() {
 	defer a.useEveryWay(a.Binary)()
 	var waits []func() error
 	s := a.startArchive()
 	for _, fault := range a.deal(a.everyHardship()) {
-		a.sweeping(&waits)
+		a.nthRewrite(&waits)
 		a.suffer(fault)
 		if answered := a.highest.Load(); a.export("--timeout", "1m").Index < answered {
 			a.fail("export", "it lacks index %d, which had been answered", answered)

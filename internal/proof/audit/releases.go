@@ -107,7 +107,7 @@ func (a *audit) cross() {
 	var waits []func() error
 	doors := a.shuffled(observers)
 	a.rollVoters(func() {
-		a.sweeping(&waits)
+		a.nthRewrite(&waits)
 		if len(doors) > 0 {
 			a.replace(a.Binary, doors[0])
 			doors = slices.Delete(doors, 0, 1)
