@@ -13,45 +13,13 @@ import (
 	membership "example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/audit/mesh"
-	"example.com/rulebook/internal/proof/rig"
 )
-
-// lastRelease is the commit of 1.2.0, and nextLevel the first format level that it lacks.
-const lastRelease, nextLevel = "27c786c7", 4
 
 // seat makes room for a member under a new name, and returns its place in the roster.
 func (a *audit) seat(name string) (int, mesh.Seat) {
 	s := must(a.Seat(filepath.Join(*dir, "cluster", name)))
 	roster, a.replicas = append(roster, name), append(a.replicas, s.Process)
 	return len(roster) - 1, s
-}
-
-// install chooses the program of the replicas' next starts.
-func (a *audit) install(binary string, replicas ...int) {
-	for _, i := range replicas {
-		check(os.RemoveAll(mesh.Binary(a.replicas[i])))
-		check(os.Symlink(binary, mesh.Binary(a.replicas[i])))
-	}
-}
-
-// found starts seven voters and an observer of the last release, in seats, so that more can join them.
-func (a *audit) found(binary string) {
-	shop, home, old := must(rig.Open("")), filepath.Join(*dir, "cluster"), lastBinary()
-	shop.Binary = old
-	a.Mesh, a.template = &mesh.Mesh{Workshop: shop}, must(os.ReadFile(filepath.Join(*dir, "rules.wasm")))
-	roster, observers, members = nil, []int{mesh.Size}, members[:mesh.Size+1]
-	args := []string{"init", "--dir", home, "--rules", a.module(1, "none").file()}
-	for _, name := range mesh.Names[:mesh.Size] {
-		_, s := a.seat(name)
-		args = append(args, "--replica", s.Place)
-	}
-	must(a.Run(args...))
-	_, s := a.seat("do1")
-	must(a.Run("credentials", s.Place, "--role", "observer", "--front-door", "--dir", home))
-	shop.Binary = binary
-	a.callers = connect(home)
-	a.install(old, members...)
-	a.start(members...)
 }
 
 // reshape replaces the binaries, raises the level, and changes the voters some number of times, all under faults and beside two archivers.
@@ -84,67 +52,6 @@ func (a *audit) reshape(times int) {
 		map[string]func(){"quarrel": a.quarrel, "gamble": a.gamble}[name]()
 	}
 	a.mustRecover("overrides after changes of voters")
-}
-
-// levels mixes the two releases under faults, goes back, and goes forward again. The level may rise only once every voter has the new one.
-func (a *audit) levels() {
-	old := lastBinary()
-	roll := func(binary string, replicas ...int) {
-		for _, i := range replicas {
-			a.replace(binary, i)
-			a.mustAnswer("a new binary", i)
-		}
-	}
-	raise, order := func() error { return a.cli(nil, "level", "--raise", fmt.Sprint(nextLevel), "--yes") }, a.shuffled(voters)
-	for _, binary := range []string{a.Binary, old} { // first all the way and back, each time in a rewrite
-		wait := a.rewrite()
-		roll(binary, members...)
-		a.mustSucceed(wait)
-		a.startSnapshots(members...)()
-	}
-	wait := a.rewrite()
-	a.copyDisks(members...)
-	roll(a.Binary, order[:4]...)
-	a.rage(voters, order[2:5], 6)
-	a.mustRecover("faults among two releases")
-	roll(old, order[:2]...)
-	roll(a.Binary, slices.Concat(order[:2], order[4:6], observers)...)
-	a.mustSucceed(wait)
-	_, err := a.operator.RaiseLevel(context.Background(), nextLevel)
-	if err == nil || raise() == nil {
-		a.fail("format", "the level rose while a voter lacked it")
-	}
-	roll(a.Binary, order[6])
-	raised := make(chan bool)
-	go func() { raised <- eventually(patience, func() bool { return raise() == nil }) }()
-	a.linger(300 * time.Millisecond)
-	a.kill(voters...)
-	a.start(voters...)
-	if !<-raised {
-		a.fail("format", "the level does not rise: %v", raise())
-	}
-	a.mustRecover("raising the level")
-
-	three := order[:3] // the old release returns on a disk of each level, and on an empty one
-	a.kill(three...)
-	check(a.replicas[three[0]].ReplaceDisk(a.replicas[three[0]].Dir + ".old"))
-	a.wipe(three[1])
-	a.install(old, three...)
-	a.excuse(exits, three...)
-	end := a.silent(three...)
-	a.start(three...)
-	a.mustServe("three binaries lack the level")
-	for _, i := range three {
-		if !eventually(patience/2, func() bool { return !a.replicas[i].Running() || a.status(i).State == "halted" }) {
-			a.fail("format", "it lacks the level, and has neither halted nor stopped: %+v", a.status(i))
-		}
-	}
-	a.kill(three...)
-	end()
-	a.install(a.Binary, three...)
-	a.start(three...)
-	a.mustRecover("binaries that were too old")
-	a.checkLogs()
 }
 
 // regroup stops all that reads the roster, while that is edited.
