@@ -33,3 +33,21 @@ since they shared a `/dev/shm` that outlived them. After all volumes were delete
 A plain search and replace would have compiled, and then failed at start: the generated Protobuf descriptor held the path behind a byte that gives its length.
 The Go package is now named in `buf.gen.yaml`, so the descriptor does not hold it. The command also leaves binary files alone, and sorts the imports again.
 `TestTheRenamedRepositoryWorks` renames a copy of the repository, builds `rulebook` there, and has that make and build a project.
+
+## Release 1.3.0
+
+**Fixtures.** One script takes five voters from level 3 through all that level 4 stores. Only one pass can run at a time, so the archive begins in the middle of a job, and everything ends in the middle of a migration.
+A quota pauses each. Our first try had 300 records, and the job ended without a pause; 3,000 smaller ones pause it. Most of the 6.4 MB is copies of three modules.
+
+A stored snapshot shows only one state. So the test also writes and reads back the state after each steering command, while the recorded hashes hold the writer.
+We then broke the code in 14 ways, 11 in a reader alone and three in reader and writer alike. Thirteen were caught at once, four of them by reading back.
+Swapping two parts of the ceiling in both was missed, since no call in the log meets that ceiling. The digests now name its parts, and it is caught.
+A sweep that a ceiling has paused, a late schedule, a stopped job and a timer that its version lacks are in no fixture.
+
+**The steps from 1.2.0** were followed on three voters, an observer and an archiver, with a roll back in between. That release's Go client made 117,223 calls and curl 726, and every balance was right. The Go client's longest wait was 170 ms.
+The changelog had said that the old command line goes on working. At level 4 it cannot back up, export, restore or read an archive, and an old archiver holds the raise up, so that is now a step.
+No page said how a project gets a newer SDK.
+
+**Only Go.** With nothing else but the basic commands on the PATH, two tests failed: one used `iconv` and `awk`, and one Bash. Neither does now.
+
+**Files as people save them.** Of 161 variants of a sheet, a workload, a batch, a `cluster.json` and a PEM file, none crashed a reader. One sheet differed with no warning, because decomposed accents are kept as they are written.
