@@ -13,6 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// writeBackUnit is how much of a log goes to the disk at once. Left to itself, Linux writes
+// half a minute's worth together, and the syncs of any replicas on that disk wait behind it.
+const writeBackUnit = 1 << 20
+
 // Log is a history on disk. Its file has no name, so it vanishes with the process.
 type Log struct {
 	file *os.File
@@ -50,6 +54,10 @@ func (l *Log) Append(b Block) error {
 	l.mu.Unlock()
 	if _, err := l.file.WriteAt(b.Bytes, offset); err != nil {
 		return fmt.Errorf("saving the history: %w", err)
+	}
+	end := offset + int64(len(b.Bytes))
+	if from, to := offset-offset%writeBackUnit, end-end%writeBackUnit; to > from {
+		startWriteBack(l.file, from, to-from)
 	}
 	return nil
 }
