@@ -53,7 +53,7 @@ type disk struct {
 
 func openDisk(ctx context.Context, fs vfs.FS, cfg Config, book *cluster.Book) (*disk, error) {
 	id := storage.Identity{Cluster: cfg.File.ID, Replica: cfg.Who().Name}
-	d, err := storage.Open(fs, cfg.Data, id, cfg.Log)
+	d, err := storage.OpenAs(cfg.Self, fs, cfg.Data, id, cfg.Log)
 	if err != nil {
 		return nil, err
 	}

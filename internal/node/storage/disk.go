@@ -118,7 +118,12 @@ func Create(fs vfs.FS, dir string, id Identity, meta consensus.SnapshotMeta, sta
 // it is set aside and the disk is durably blank. A blank disk keeps its snapshot.
 // If there is no room to open the log, it can only be read, and [Disk.Failure] says so.
 func Open(fs vfs.FS, dir string, id Identity, log *slog.Logger) (*Disk, error) {
-	return open(fs, dir, id, log, defaultTableSize)
+	return OpenAs(0, fs, dir, id, log)
+}
+
+// OpenAs is Open for the voter of some number, or with 0 for any other replica.
+func OpenAs(voter int, fs vfs.FS, dir string, id Identity, log *slog.Logger) (*Disk, error) {
+	return open(fs, dir, id, log, tableSizeFor(voter))
 }
 
 // open lets tests reach every kind of file with little data.
