@@ -128,3 +128,35 @@ func TestTheLogGrowsForALaggardOnlyWhereTheDiskHasRoom(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestEveryOtherSnapshotYieldsToASweepUnlessARestartWouldBeLong(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, nil, func(s *story) {
+		s.do("watch-sweep") // for its accounts
+		hurried, patient := s.machines[2], s.machines[3]
+		written := map[*host]map[uint64]bool{hurried: {}, patient: {}}
+		for h := range written {
+			h.sizes.Doubled, h.sizes.SnapshotEvery = 1, 30*time.Millisecond
+		}
+		hurried.sizes.Restart = 10 * time.Millisecond
+		for _, name := range []string{"r2", "r3"} {
+			s.do("relaunch " + name)
+			s.do("until " + name + ` says "serving"`)
+		}
+		s.do("upgrade 2")
+		s.do("upgrade 3")
+		s.runUntil(time.Minute, func() bool {
+			for h, indexes := range written {
+				if h.disk.meta.Unconverted > 0 {
+					indexes[h.disk.meta.Index] = true
+				}
+			}
+			return patient.disk.meta.Version == 3 && patient.disk.meta.Unconverted == 0
+		})
+		turns, taken := len(written[hurried]), len(written[patient])
+		if turns < 6 || taken < turns/2-1 || taken > turns/2+1 {
+			t.Errorf("in a sweep of %d turns, it wrote %d snapshots", turns, taken)
+		}
+		t.Log(turns, taken)
+	})
+}

@@ -68,3 +68,13 @@ func (s Sizes) period(size uint64, voters int, b backlog, untilTurn func(period 
 	}
 	return period
 }
+
+// yieldsToSweep reports whether a turn that falls in a sweep should be let pass. The two compete for the cores, and
+// the snapshot makes the sweep take fresh memory. But a restart must stay short, even if the machine never rests until the next turn.
+func (s Sizes) yieldsToSweep(size uint64, b backlog) bool {
+	if size <= s.Doubled { // too small to be felt
+		return false
+	}
+	writing := max(b.writing, s.loading(size))
+	return s.loading(size)+b.work+s.quietPeriod(size)+writing <= s.Restart
+}

@@ -100,3 +100,25 @@ func turnsAroundABurst(voters, busy, burstAt int) (atOnce int, gap time.Duration
 	}
 	return atOnce, gap
 }
+
+func TestOnlyAStateThatRestartsQuicklyYieldsToASweep(t *testing.T) {
+	sizes := largeMachine
+	sizes.Doubled = 256 << 20
+	for _, c := range []struct {
+		name          string
+		size          uint64
+		work, writing time.Duration // in seconds
+		want          bool
+	}{
+		{"tiny", 1e6, 1, 0, false},
+		{"5 million accounts", 1.5e9, 10, 5, true},
+		{"5 million, long after the last snapshot", 1.5e9, 70, 5, false},
+		{"5 million on a slow disk", 1.5e9, 10, 60, false},
+		{"30 million", 10e9, 0, 29, false},
+	} {
+		b := backlog{work: c.work * time.Second, writing: c.writing * time.Second}
+		if got := sizes.yieldsToSweep(c.size, b); got != c.want {
+			t.Errorf("%s: got %v", c.name, got)
+		}
+	}
+}
