@@ -119,3 +119,20 @@ func TestWorkersSleepThoughTheJobThatTheyExpectNeverComes(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkerYieldsAfterEachPieceOfBackgroundWork(t *testing.T) {
+	const pieces = 5
+	yields, left, ended := 0, pieces, make(chan int)
+	c := New(2, func() { yields++ })
+	defer c.Close()
+	c.SetBackground(func(int) bool {
+		if left--; left < 0 {
+			ended <- yields
+		}
+		return left >= 0
+	})
+	c.WakeBackground(1)
+	if got := <-ended; got != pieces {
+		t.Errorf("it yielded %d times in %d pieces", got, pieces)
+	}
+}
