@@ -138,6 +138,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The window in which an upgrade begins](the-first-window.md): four causes of the worst window, and a faster price change.
 - [The sweep's pace](the-sweeps-pace.md): a usual pace, and why following the wait in proportion lost.
 - [The stalls in a sweep](the-sweeps-stalls.md): backing pages locked the memory map, and undo logs kept growing.
+- [The lone slow window](the-lone-slow-window.md): the kernel wrote back an earlier build; voters that flushed together; snapshots that yield to a sweep.
 - [Surges, and shares in an overload](surges-and-shares.md): what a burst costs, a lagging voter's clients, and stalls by chance.
 - [One gateway's limit](one-gateways-limit.md): one goroutine and one lock, and what each way in costs.
 - [Workers on shared cores](workers-on-shared-cores.md): yielding, smaller blocks, a profile-guided build, and what lost.

@@ -30,7 +30,7 @@ Each control (`--no-events`) followed its run. No run had a violation, an electi
 - **Missed:** a worst window within 1.2 times the control's. Over whole runs it was 1.32\*, 2.48 and 1.19 times.
 
 The starred runs waited over 500 s for the host. The second run's 82 ms is one window, from 45 to 50 s, about ten seconds after its rewrite ended. Its other windows were within 39 ms.
-The host was quiet, and the load was at most 21 ms late. An earlier run had 113 ms at the same place, so it may not be chance. We have not traced it.
+The host was quiet, and the load was at most 21 ms late. An earlier run had 113 ms at the same place, so it may not be chance. It was [traced later](the-lone-slow-window.md).
 
 ## Saturation
 

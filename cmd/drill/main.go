@@ -192,6 +192,8 @@ func (c *runCommand) Run(ctx context.Context) error {
 	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
 	options.Pinning = rig.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
 	options.Via = c.via(nil) // the drill starts its own gateways
+	// Or the kernel writes what an earlier build left, minutes later, and every replica waits. See journal/the-lone-slow-window.md.
+	syscall.Sync()
 	return c.present(drill.Run(ctx, options))
 }
 
