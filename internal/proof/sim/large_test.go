@@ -157,6 +157,5 @@ func TestEveryOtherSnapshotYieldsToASweepUnlessARestartWouldBeLong(t *testing.T)
 		if turns < 6 || taken < turns/2-1 || taken > turns/2+1 {
 			t.Errorf("in a sweep of %d turns, it wrote %d snapshots", turns, taken)
 		}
-		t.Log(turns, taken)
 	})
 }
