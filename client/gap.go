@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"example.com/rulebook/internal/trace"
+)
 
 // A message costs far more than a command in it, so a busy replica asks for a gap between messages.
 
@@ -14,7 +18,14 @@ func (c *Client) gapAfter(l *link) time.Duration {
 	if len(l.queue) > 0 {
 		return 0 // the message is full
 	}
-	return min(l.gap, c.waits.usual/2, 2*c.waits.queueing())
+	gap := min(l.gap, c.waits.usual/2, 2*c.waits.queueing())
+	if now := time.Now(); now.UnixMicro()%997 == 0 {
+		trace.Note("cgap", now, now, float64(gap.Microseconds()))
+	}
+	if trace.Knob(0) {
+		return 0
+	}
+	return gap
 }
 
 // leastGapAfter returns how long to wait even so, unless the callers all come to wait meanwhile.
