@@ -1,10 +1,6 @@
 package client
 
-import (
-	"time"
-
-	"example.com/rulebook/internal/trace"
-)
+import "time"
 
 // A message costs far more than a command in it, so a busy replica asks for a gap between messages.
 
@@ -18,14 +14,7 @@ func (c *Client) gapAfter(l *link) time.Duration {
 	if len(l.queue) > 0 {
 		return 0 // the message is full
 	}
-	gap := min(l.gap, c.waits.usual/2, 2*c.waits.queueing())
-	if now := time.Now(); now.UnixMicro()%997 == 0 {
-		trace.Note("cgap", now, now, float64(gap.Microseconds()))
-	}
-	if trace.Knob(0) {
-		return 0
-	}
-	return gap
+	return min(l.gap, c.waits.usual/2, 2*c.waits.queueing())
 }
 
 // leastGapAfter returns how long to wait even so, unless the callers all come to wait meanwhile.

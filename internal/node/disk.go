@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"example.com/rulebook/internal/trace"
 	"fmt"
 	"io"
 	"log/slog"
@@ -158,7 +157,6 @@ func (d *disk) ReadSnapshot() (io.ReadCloser, error) { return d.Disk.ReadSnapsho
 func (d *disk) DiscardSnapshot() error               { return d.Disk.DiscardSnapshot(d.latest()) }
 
 func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state *machine.Snapshot) (err error) {
-	defer trace.Over("snap", time.Now(), 0)
 	yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, patient{state, &d.progress}) })
 	d.metrics.noteSnapshot(err, "written", "write_failed")
 	return err

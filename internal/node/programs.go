@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"example.com/rulebook/internal/trace"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -59,7 +58,6 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 }
 
 func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
-	defer trace.Over("comp", time.Now(), 0)
 	// One worker is this goroutine, on which a panic of the compiler is an error. On any other it would end the process.
 	options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1, Beside: ps.beside, Share: shareImage}
 	if !ps.needWhole() && roomToInterpret() {
@@ -100,7 +98,7 @@ func roomToInterpret() bool {
 }
 
 func (p *program) later(compile func()) (hurry func(urgently bool)) {
-	p.rest = time.AfterFunc(settling/2+rand.N(settling), func() { defer trace.Over("late", time.Now(), 0); beside(1, compile) })
+	p.rest = time.AfterFunc(settling/2+rand.N(settling), func() { beside(1, compile) })
 	return func(urgently bool) {
 		if p.rest.Stop() {
 			p.rest.Reset(0)
@@ -121,7 +119,6 @@ func (p *program) finished() bool {
 }
 
 func (p *program) close() {
-	defer trace.Over("close", time.Now(), 0)
 	if p.rest != nil {
 		p.rest.Stop()
 	}

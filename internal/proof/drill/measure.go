@@ -2,8 +2,6 @@ package drill
 
 import (
 	"context"
-	"example.com/rulebook/internal/trace"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -37,33 +35,6 @@ func (d *drill) measure(ctx context.Context) error {
 		return err
 	}
 
-	parts := map[time.Duration]*[4][]time.Duration{}
-	d.history.Scan(ctx, func(r *history.Record) {
-		at := r.Due.Truncate(100 * time.Millisecond)
-		if parts[at] == nil {
-			parts[at] = new([4][]time.Duration)
-		}
-		for _, i := range []uint32{3, r.Client % 3} {
-			parts[at][i] = append(parts[at][i], r.Done-r.Due)
-		}
-	})
-	for at, p := range parts {
-		var q [4]int64
-		for i, w := range p {
-			if slices.Sort(w); len(w) > 0 {
-				q[i] = w[len(w)*99/100].Round(time.Millisecond).Milliseconds()
-			}
-		}
-		trace.Note(fmt.Sprintf("slice(%d,%d,%d)", q[0], q[1], q[2]), d.start.Add(at), d.start.Add(at+100*time.Millisecond), float64(q[3]))
-	}
-	for _, u := range r.Upgrades {
-		if u.Rewrites {
-			trace.Note("sweep", d.start.Add(time.Duration(u.Active)), d.start.Add(time.Duration(u.Migrated)), 0)
-		}
-	}
-	for _, u := range r.Passes {
-		trace.Note("sweep", d.start.Add(time.Duration(u.At)), d.start.Add(time.Duration(u.Done)), 0)
-	}
 	whole := tally.Between(0, figures.Forever).All()
 	r.Commands, r.Unanswered, r.Refused, r.Shed = tally.Commands, tally.Unanswered, tally.Refused, tally.Shed
 	r.Declined, r.Failed, r.Resent, r.Refusals = tally.Declined, tally.Failed, tally.Resent, tally.Refusals
