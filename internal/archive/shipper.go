@@ -217,14 +217,15 @@ func (s *shipper) open(ctx context.Context) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	remembered := s.sources.remembered() // first, since another archiver may be beginning it
+	heardEnough := all || s.hasWaitedEnough()
+	remembered := s.sources.remembered() // before the store is asked, since another archiver may be beginning it
 	switch there, err := s.Store.Has(ctx, manifestName); {
 	case err != nil:
 		return nil, err
 	case !there && remembered:
 		return nil, fmt.Errorf("%s holds no archive, although the cluster has one there. Mount it, or put it back. "+
 			"If it is gone for good, an operator must run `rulebook archive --retire --to %[1]s`, and a new one then begins", s.Store)
-	case !there && !all && !s.hasWaitedEnough():
+	case !there && !heardEnough:
 		return nil, errUnheard
 	}
 	return claim(ctx, s.Store, best[0].Cluster)

@@ -3,12 +3,14 @@ package archive
 import (
 	"context"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/archive/store"
 )
 
 // No request to the silent voter times out while the test lasts.
@@ -55,5 +57,38 @@ func TestANewArchiveAwaitsAMajorityAndThenAMomentMore(t *testing.T) {
 		wantAfter(0, errUnheard)
 		wantAfter(699*time.Millisecond, errUnheard)
 		wantAfter(time.Millisecond, nil)
+	})
+}
+
+// hesitant is a store that runs something before each look.
+type hesitant struct {
+	store.Store
+	meanwhile func()
+}
+
+func (h hesitant) Has(ctx context.Context, name string) (bool, error) {
+	h.meanwhile()
+	return h.Store.Has(ctx, name)
+}
+
+func TestAnObjectionWithinTheGraceCountsHoweverSlowTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serves := &source{ReleasedLog: client.ReleasedLog{Cluster: "ours", Serving: true}}
+		replicas := &sources{byName: map[string]*source{"a": serves, "b": serves, "c": {err: errUnheard}}}
+		s := &shipper{archiver: &archiver{Config: Config{Store: folder(t, t.TempDir())}, sources: replicas}}
+		if _, err := s.open(t.Context()); err != errUnheard {
+			t.Fatal(err)
+		}
+		s.Store = hesitant{s.Store, func() {
+			replicas.byName["c"] = &source{ReleasedLog: client.ReleasedLog{Remembers: true}}
+			time.Sleep(time.Second)
+		}}
+		_, err := s.open(t.Context())
+		if err == errUnheard {
+			_, err = s.open(t.Context())
+		}
+		if err == nil || !strings.Contains(err.Error(), "although the cluster has one there") {
+			t.Errorf("it got %v", err)
+		}
 	})
 }
