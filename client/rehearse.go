@@ -232,8 +232,9 @@ func (g *rehearsalGroup) joinUnlessLost(ctx context.Context, r *rehearser) error
 // hangUpOnceLost returns nil if ctx ends first. Otherwise it also renews the candidates, since a whole site may have gone.
 func (g *rehearsalGroup) hangUpOnceLost(ctx context.Context, r *rehearser) error {
 	for sleep(ctx, recheckEvery); ctx.Err() == nil; sleep(ctx, recheckEvery) {
-		serving, _, err := g.client.candidates(ctx)
-		if err != nil || slices.ContainsFunc(serving, func(s Replica) bool { return s.Name == r.Name }) {
+		serving, voters, err := g.client.candidates(ctx)
+		credible := err == nil && 2*len(serving) > voters // or the replica that says so may be the one that is cut off
+		if !credible || slices.ContainsFunc(serving, func(s Replica) bool { return s.Name == r.Name }) {
 			continue
 		}
 		r.conn.Close()
