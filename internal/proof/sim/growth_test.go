@@ -56,3 +56,19 @@ func TestWhatACopiedSnapshotHoldsIsNoGrowth(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplicaThatHasDiscardedItsSnapshotStillKnowsItsNeed(t *testing.T) {
+	inClub(t, func(c club) {
+		volumes, h := c.mountVolumes(), c.leader()
+		c.join(joining{First: 1, Last: 5000, In: 1e9})
+		c.untilSnapshot(time.Minute)
+		c.runFor(time.Second)
+		v := volumeOf(h, 2<<20, 95)
+		v.others += int64(len(h.disk.state)) // which is set aside
+		volumes[h], h.copiesHang = v, true
+		_ = disk{h.boot}.DiscardSnapshot()
+		if c.runFor(2 * time.Second); !c.alarmed("short of room") || !c.alarmed("new records are refused") {
+			t.Errorf("its disk is %+v, and the alarms are %q", c.status().Disk, c.status().Alarms)
+		}
+	})
+}

@@ -16,6 +16,9 @@ type sizeAt struct{ index, bytes uint64 }
 // NoteSpace takes a measurement of the disk, and the batch of the snapshot that it counts. Growth must be reckoned from that very one,
 // or it would count twice: a new file is the latest for seconds before the loop hears of it, while the old one is removed.
 func (k *Keeper) NoteSpace(space status.Disk, snapshot uint64) {
+	if snapshot == 0 { // A damaged one that was set aside still counts, since its replacement will be as large.
+		space.Snapshot, snapshot = k.space.Snapshot, k.measured.index
+	}
 	k.space = space
 	switch s := k.Snapshots; {
 	case snapshot == s.stored.index:
