@@ -1,9 +1,10 @@
 package plan
 
 import (
-	"fmt"
 	"slices"
 	"strings"
+
+	"example.com/rulebook/internal/words"
 )
 
 const (
@@ -19,21 +20,22 @@ func (p *Plan) judgeCalls() {
 	c := &p.Commands
 	p.judgeMemory()
 	if len(c.Unreached) > 0 {
-		p.warn("the replay reached its limit after %d of %d calls, before any call of %s", c.Replayed, c.Remembered, strings.Join(c.Unreached, " or "))
+		p.warn("the replay reached its limit after %s of %s, before any call of %s", words.Count(c.Replayed), words.Counted(c.Remembered, "call"), strings.Join(c.Unreached, " or "))
 	}
 	for _, m := range c.Methods {
 		if m.broken() {
-			p.block(MethodBroken, "of %d calls of %s, %d would newly be declined, and %d would newly fail%s", m.Calls, m.Name, m.NewDeclines, m.NewFailures, m.commonestReason())
+			p.block(MethodBroken, "of %s of %s, %s would newly be declined, and %s would newly fail%s",
+				words.Counted(m.Calls, "call"), m.Name, words.Count(m.NewDeclines), words.Count(m.NewFailures), m.commonestReason())
 		} else if m.NewDeclines > 0 {
-			p.warn("%d of %d calls of %s would newly be declined", m.NewDeclines, m.Calls, m.Name)
+			p.warn("%s of %s of %s would newly be declined", words.Count(m.NewDeclines), words.Counted(m.Calls, "call"), m.Name)
 		}
 	}
 	differ, failures := c.Differences()
 	if failures > 0 {
-		p.warn("%d of %d commands would newly fail. A command that fails changes nothing", failures, c.Replayed)
+		p.warn("%s of %s would newly fail. A command that fails changes nothing", words.Count(failures), words.Counted(c.Replayed, "command"))
 	}
 	if differ > failures {
-		p.warn("%d of %d calls would get another answer", differ, c.Replayed)
+		p.warn("%s of %s would get another answer", words.Count(differ), words.Counted(c.Replayed, "call"))
 	}
 	p.judgeWrites()
 }
@@ -43,7 +45,7 @@ func (p *Plan) judgeMemory() {
 	switch c := &p.Commands; {
 	case c.Remembered >= EnoughCalls:
 	case c.Swamped:
-		p.block(CallsForgotten, "one large batch made the replicas forget their calls, and they have seen only %d since. Rehearse again once there are %d", c.Remembered, EnoughCalls)
+		p.block(CallsForgotten, "one large batch made the replicas forget their calls, and they have seen only %d since. Rehearse again once there are %s", c.Remembered, words.Count(EnoughCalls))
 	case c.Forgotten && c.Remembered > 0:
 		p.warn("the replicas remember only the last %d of the active version's calls", c.Remembered)
 	}
@@ -56,17 +58,17 @@ func (p *Plan) judgeWrites() {
 		return
 	}
 	if w.Compared < p.Commands.Replayed {
-		p.warn("the writes of only %d of %d calls were compared", w.Compared, p.Commands.Replayed)
+		p.warn("the writes of only %s of %s were compared", words.Count(w.Compared), words.Counted(p.Commands.Replayed, "call"))
 	}
 	if w.Differ > 0 {
-		p.warn("%d of %d calls would leave other records than they did", w.Differ, w.Compared)
+		p.warn("%s of %s would leave other records than they did", words.Count(w.Differ), words.Counted(w.Compared, "call"))
 	}
-	p.judgeEvents(w.Events, fmt.Sprintf("of %d calls", w.Compared))
+	p.judgeEvents(w.Events, words.Counted(w.Compared, "call"))
 	for _, f := range p.Commands.Flows() {
 		if f.Old.Cmp(f.New) != 0 {
-			p.warn("the calls would move the total %q by %+d, where they moved it by %+d", f.Name, f.New, f.Old)
+			p.warn("the calls would move the total %q by %s, where they moved it by %s", f.Name, words.Signed(f.New), words.Signed(f.Old))
 		} else if f.Differ > 0 {
-			p.warn("%d calls would move the total %q by other amounts, though by %+d in all as before", f.Differ, f.Name, f.Old)
+			p.warn("%s would move the total %q by other amounts, though by %s in all as before", words.Counted(f.Differ, "call"), f.Name, words.Signed(f.Old))
 		}
 	}
 }

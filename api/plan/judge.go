@@ -9,6 +9,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/words"
 )
 
 const (
@@ -78,7 +79,7 @@ func (r *Records) measure() {
 
 // some names a number of the records that were tried, and says if those were only a sample.
 func (r *Records) some(n uint64) string {
-	text := fmt.Sprintf("%d of %d records", n, r.Sampled)
+	text := words.Count(n) + " of " + words.Counted(r.Sampled, "record")
 	if r.Sampled < r.Total {
 		text += fmt.Sprintf(" (a sample of %s)", Percent(r.SampledShare))
 	}
@@ -169,9 +170,9 @@ func (p *Plan) judgeGrowth() {
 	case after.Full():
 		p.block(OverQuota, grows, before.Percent(), after.Percent())
 	case q.Ceiling > 0 && q.After > q.Ceiling:
-		p.block(OverQuota, "the records would grow to %d bytes, and the voters' disks have room for %d. Give them more first", q.After, q.Ceiling)
+		p.block(OverQuota, "the records would grow to %s bytes, and the voters' disks have room for %s. Give them more first", words.Count(q.After), words.Count(q.Ceiling))
 	case q.Overfills != "":
-		p.block(OverQuota, "the records would grow to %d bytes, which would fill the memory of %s. Give it more first", q.After, q.Overfills)
+		p.block(OverQuota, "the records would grow to %s bytes, which would fill the memory of %s. Give it more first", words.Count(q.After), q.Overfills)
 	case after.Alarm() != "":
 		p.warn(grows, before.Percent(), after.Percent())
 	}

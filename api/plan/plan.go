@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/words"
 )
 
 // Plan is what an upgrade would do.
@@ -56,8 +57,8 @@ type Schedule struct {
 
 // Voided says what another version does to the schedule.
 func (s Schedule) Voided() string {
-	return fmt.Sprintf("%s %s is scheduled for %s UTC, and would never come, since it is to replace the active version. "+
-		"Drop it with `rulebook cancel`, and schedule it again afterwards", s.Name, s.Label, s.At.UTC().Format(time.DateTime))
+	return fmt.Sprintf("%s is scheduled for %s UTC, and would never come, since it is to replace the active version. "+
+		"Drop it with `rulebook cancel`, and schedule it again afterwards", words.Title(s.Name, s.Label), s.At.UTC().Format(time.DateTime))
 }
 
 // Outcome sums up a plan.

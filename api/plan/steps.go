@@ -1,9 +1,10 @@
 package plan
 
 import (
-	"fmt"
 	"slices"
 	"strings"
+
+	"example.com/rulebook/internal/words"
 )
 
 // Event counts the events of one name, under the active rules and under the next.
@@ -52,7 +53,7 @@ type Lack struct {
 func (p *Plan) judgeEvents(events []Event, of string) {
 	for _, e := range events {
 		if e.Differ > 0 {
-			p.warn("%d %s would emit other events %q: %d in all, where the active rules emit %d", e.Differ, of, e.Name, e.New, e.Old)
+			p.warn("%s of %s would emit other events %q: %s in all, where the active rules emit %s", words.Count(e.Differ), of, e.Name, words.Count(e.New), words.Count(e.Old))
 		}
 	}
 }
@@ -66,21 +67,21 @@ func (p *Plan) judgeTimers() {
 	for _, s := range t.Steps {
 		name := strings.Replace(s.Name, ":", " ", 1)
 		if s.NewFailures > 0 {
-			p.block(TimerFails, "within %d days, the %s would newly fail for %d of %d keys", t.Days, name, s.NewFailures, t.Keys)
+			p.block(TimerFails, "within %d days, the %s would newly fail for %s of %s", t.Days, name, words.Count(s.NewFailures), words.Counted(t.Keys, "key"))
 		}
 		if s.Failures > s.NewFailures {
-			p.warn("the %s fails for %d of %d keys under the active rules, and still would", name, s.Failures-s.NewFailures, t.Keys)
+			p.warn("the %s fails for %s of %s under the active rules, and still would", name, words.Count(s.Failures-s.NewFailures), words.Counted(t.Keys, "key"))
 		}
 	}
 	if t.Differ > 0 {
-		p.warn("within %d days, the timers would leave %d of %d keys otherwise than the active rules would", t.Days, t.Differ, t.Keys)
+		p.warn("within %d days, the timers would leave %s of %s otherwise than the active rules would", t.Days, words.Count(t.Differ), words.Counted(t.Keys, "key"))
 	}
 	for _, f := range t.Totals {
 		if f.Differ > 0 {
-			p.warn("the timers of those keys would move the total %q by %+d, and under the active rules by %+d", f.Name, f.New, f.Old)
+			p.warn("the timers of those keys would move the total %q by %s, and under the active rules by %s", f.Name, words.Signed(f.New), words.Signed(f.Old))
 		}
 	}
-	p.judgeEvents(t.Events, fmt.Sprintf("of %d keys' timers", t.Keys))
+	p.judgeEvents(t.Events, words.Count(t.Keys)+" keys' timers")
 }
 
 func (p *Plan) judgeLacks() {

@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
+	"example.com/rulebook/internal/words"
 )
 
 type buildCommand struct {
@@ -43,7 +44,7 @@ func (c *buildCommand) Run(ctx context.Context, out *output) error {
 	hash := protocol.HashOf(module)
 	report := map[string]any{"file": path, "name": d.Name, "label": d.Label, "layout": d.Layout, "module": hash, "size": len(module)}
 	return out.result(report, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %s: %s %s, layout %d, %s bytes.\nIts SHA-256 is %v.\n", path, d.Name, d.Label, d.Layout, count(uint64(len(module))), hash)
+		fmt.Fprintf(w, "Wrote %s: %s, layout %d, %s bytes.\nIts SHA-256 is %v.\n", path, words.Title(d.Name, d.Label), d.Layout, count(uint64(len(module))), hash)
 	})
 }
 

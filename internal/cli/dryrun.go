@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/words"
 )
 
 // dryRunJob shows what a job would do. It fails if the job would fail on some row.
@@ -38,7 +39,7 @@ func (w planWriter) job(j *plan.Job) {
 	w.fieldChanges("Fields", j.Fields, j.MoreFields)
 	heading := "Totals"
 	for _, t := range j.Totals {
-		w.line(heading, "%s would move by %s, from %s to %s", t.Name, signed(new(big.Int).Sub(t.After, t.Before)), amount(t.Before), amount(t.After))
+		w.line(heading, "%s would move by %s, from %s to %s", t.Name, words.Signed(new(big.Int).Sub(t.After, t.Before)), words.Count(t.Before), words.Count(t.After))
 		heading = ""
 	}
 	w.eventCounts(j.Events)

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 	"text/tabwriter"
 	"unicode"
 
 	"github.com/mattn/go-isatty"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/words"
 )
 
 // output is how a command speaks, to a person or to a script.
@@ -83,18 +83,7 @@ func (o *output) fail(err error) {
 func isTerminal(f *os.File) bool { return isatty.IsTerminal(f.Fd()) }
 
 // count writes a number with its thousands apart.
-func count(n uint64) string {
-	digits := strconv.FormatUint(n, 10)
-	for at := len(digits) - 3; at > 0; at -= 3 {
-		digits = digits[:at] + "," + digits[at:]
-	}
-	return digits
-}
+func count(n uint64) string { return words.Count(n) }
 
 // counted writes a number of things.
-func counted(n uint64, thing string) string {
-	if n != 1 {
-		thing += "s"
-	}
-	return count(n) + " " + thing
-}
+func counted(n uint64, thing string) string { return words.Counted(n, thing) }

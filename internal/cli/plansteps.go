@@ -6,6 +6,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/words"
 )
 
 // keeping says what --keep-old costs.
@@ -75,6 +76,6 @@ func (w planWriter) timers(t *plan.Timers) {
 	w.fieldDifferences(t.Fields, t.MoreFields, "key")
 	w.events(t.Events, "key")
 	for _, f := range t.Totals {
-		w.line("", "%s moves by %s under the active rules, and by %s under the next", f.Name, signed(f.Old), signed(f.New))
+		w.line("", "%s moves by %s under the active rules, and by %s under the next", f.Name, words.Signed(f.Old), words.Signed(f.New))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/words"
 )
 
 type restoreCommand struct {
@@ -75,10 +76,10 @@ func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f 
 	switch s := replay.Catalog().Schedule; {
 	case !s.Pending():
 	case c.BeforeVersion != nil:
-		out.say("The scheduled upgrade to %s %s is cancelled, or it could take effect at once.", s.Name, s.Label)
+		out.say("The scheduled upgrade to %s is cancelled, or it could take effect at once.", words.Title(s.Name, s.Label))
 		replay.CancelSchedule()
 	default:
-		out.say("Warning: an upgrade to %s %s is scheduled for %s, and takes effect at once if that has passed.", s.Name, s.Label, api.Time(s.At).Format(time.RFC3339))
+		out.say("Warning: an upgrade to %s is scheduled for %s, and takes effect at once if that has passed.", words.Title(s.Name, s.Label), api.Time(s.At).Format(time.RFC3339))
 	}
 	text, _ := json.Marshal(point) // plain data cannot fail
 	if err := cluster.WriteFile(filepath.Join(dir, cluster.RestoredFile), append(text, '\n'), 0o644); err != nil {

@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/words"
 )
 
 // probation is the flags that set a new version's.
@@ -79,8 +80,8 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	next, old := o.Active.Number+1, o.Fallback
-	out.say("Active  version %d: %s %s, module %.12s", o.Active.Number, o.Active.Name, o.Active.Label, o.Active.Module)
-	out.say("Next    version %d: %s %s, module %.12s, as in version %d", next, old.Name, old.Label, old.Module, old.Number)
+	out.say("Active  version %d: %s, module %.12s", o.Active.Number, words.Title(o.Active.Name, o.Active.Label), o.Active.Module)
+	out.say("Next    version %d: %s, module %.12s, as in version %d", next, words.Title(old.Name, old.Label), old.Module, old.Number)
 	if err := warnOfDroppedRepair(ctx, cluster, o, out); err != nil {
 		return err
 	}

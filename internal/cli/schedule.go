@@ -8,6 +8,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/words"
 )
 
 // parseWhen reads the value of --at, which may be empty.
@@ -37,7 +38,7 @@ func showSchedule(w io.Writer, s *client.Schedule) {
 	if s == nil {
 		return
 	}
-	fmt.Fprintf(w, "Scheduled for %s, by %s: %s %s, module %.12s, after version %d.", moment(s.At), s.By, s.Name, s.Label, s.Module, s.Replaces)
+	fmt.Fprintf(w, "Scheduled for %s, by %s: %s, module %.12s, after version %d.", moment(s.At), s.By, words.Title(s.Name, s.Label), s.Module, s.Replaces)
 	if s.Lapsed == protocol.Revoked {
 		fmt.Fprintf(w, " It will not happen, since %s was revoked.", s.By)
 	} else if s.Lapsed != "" {

@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/words"
 )
 
 var errIndexZero = errors.New("--at takes a command's index, and the first is 1")
@@ -66,9 +67,9 @@ func describeAt(ctx context.Context, cluster *client.Client, index uint64) (*cli
 func showVersions(w io.Writer, versions []client.Version) {
 	fmt.Fprintln(w, "VERSION\tRULES\tLAYOUT\tINDEXES\tMIGRATED AT\tACTIVATED (UTC)\tBY\tMODULE\tWHY")
 	for _, v := range versions {
-		label, last, migrated, activated, by := v.Label, "now", "-", "-", "-"
+		title, last, migrated, activated, by := words.Title(v.Name, v.Label), "now", "-", "-", "-"
 		if v.Repair {
-			label += " (repair)"
+			title += " (repair)"
 		}
 		if v.Last != 0 {
 			last = count(v.Last)
@@ -79,8 +80,8 @@ func showVersions(w io.Writer, versions []client.Version) {
 		if v.Number > 1 { // no command activated the first
 			activated, by = v.ActivatedAt.Format(time.DateTime), cmp.Or(v.By, by)
 		}
-		fmt.Fprintf(w, "%d\t%s %s\t%d\t%s to %s\t%s\t%s\t%s\t%.12s\t%s\n",
-			v.Number, v.Name, label, v.Layout, count(v.First), last, migrated, activated, by, v.Module, why(v))
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s to %s\t%s\t%s\t%s\t%.12s\t%s\n",
+			v.Number, title, v.Layout, count(v.First), last, migrated, activated, by, v.Module, why(v))
 	}
 	gap := "\n"
 	for _, v := range versions {
@@ -184,7 +185,7 @@ type methodReport struct {
 }
 
 func (d descriptionReport) show(w io.Writer) {
-	fmt.Fprintf(w, "Version %d is %s %s, with records of layout %d.\n  each is  %s\n", d.Version, d.Name, d.Label, d.Layout, d.Record)
+	fmt.Fprintf(w, "Version %d is %s, with records of layout %d.\n  each is  %s\n", d.Version, words.Title(d.Name, d.Label), d.Layout, d.Record)
 	for _, m := range d.Methods {
 		fmt.Fprintf(w, "\n%s", m.Name)
 		if m.ReadOnly {

@@ -61,7 +61,7 @@ func TestStepMeetsRehearsal(t *testing.T) {
 	p := l.rehearse(t, "dearer", Request{Interpret: true})
 	// Each version renews two of the accounts, on days 2 and 32, and fails once for the third.
 	wantText(t, findings(p), "blocked", "timer_fails: within 35 days, the timer renew would newly fail for 1 of 3 keys", oneCall,
-		`1 of 1 calls would emit other events "low": 1 in all, where the active rules emit 0`,
+		`1 of 1 call would emit other events "low": 1 in all, where the active rules emit 0`,
 		"within 35 days, the timers would leave 3 of 3 keys otherwise than the active rules would",
 		`the timers of those keys would move the total "money" by -48, and under the active rules by -40`,
 		`3 of 3 keys' timers would emit other events "renewed": 4 in all, where the active rules emit 4`)

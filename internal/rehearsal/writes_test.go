@@ -56,9 +56,9 @@ func TestWhatARehearsalFinds(t *testing.T) {
 			"warned", "2 of 3 calls would leave other records than they did", `the calls would move the total "money" by +802, where they moved it by +10`,
 		}, true},
 		"a wrong amount that a later call covers up": {"faulty", []string{"add ada 7", "set ada 0"}, []string{
-			"warned", "1 of 2 calls would leave other records than they did", `2 calls would move the total "money" by other amounts, though by +0 in all as before`,
+			"warned", "1 of 2 calls would leave other records than they did", `2 calls would move the total "money" by other amounts, though by 0 in all as before`,
 		}, true},
-		"a field that no total counts": {"faulty", []string{"give ada 7"}, []string{"warned", "1 of 1 calls would leave other records than they did"}, true},
+		"a field that no total counts": {"faulty", []string{"give ada 7"}, []string{"warned", "1 of 1 call would leave other records than they did"}, true},
 		"a few new declines": {"faulty", []string{"set ada 7", "check ada 1", "check ada 7"}, []string{
 			"warned", "1 of 2 calls of check would newly be declined", "1 of 3 calls would get another answer",
 		}, false},
@@ -70,8 +70,8 @@ func TestWhatARehearsalFinds(t *testing.T) {
 			"1 of 50 calls would leave other records than they did", // the first makes the purse
 		}, true},
 		"a method that is gone": {"finer", []string{"check ada 0"}, []string{
-			"blocked", "method_broken: of 1 calls of check, 0 would newly be declined, and 1 would newly fail (unknown_method)",
-			"1 of 1 commands would newly fail. A command that fails changes nothing", "1 of 1 calls would leave other records than they did",
+			"blocked", "method_broken: of 1 call of check, 0 would newly be declined, and 1 would newly fail (unknown_method)",
+			"1 of 1 command would newly fail. A command that fails changes nothing", "1 of 1 call would leave other records than they did",
 		}, true},
 		"the same money in another layout": {"finer", []string{"set ada 7", "set ada 9"}, []string{"passed"}, false},
 		"the old unit in another layout": {"finer", []string{"set ada 7", "add ada 20"}, []string{
@@ -149,7 +149,7 @@ func TestAnEarlierReplicaNeitherForksNorPassesARehearsal(t *testing.T) {
 func TestAMethodThatTheReplayNeverReachesIsNoPass(t *testing.T) {
 	l := purses(t, append(slices.Repeat([]string{"count ada 4000000"}, 1100), "add ada 7")...)
 	p := plan.Judge([]*plan.Plan{l.account(t, "testdata/purse/faulty")})
-	if got := findings(p); got != fmt.Sprintf("warned\nthe replay reached its limit after %d of 1101 calls, before any call of add", p.Commands.Replayed) {
+	if got := findings(p); got != fmt.Sprintf("warned\nthe replay reached its limit after %d of 1,101 calls, before any call of add", p.Commands.Replayed) {
 		t.Errorf("got %s", got)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/state"
+	"example.com/rulebook/internal/words"
 )
 
 // Status describes the replica and its peers.
@@ -184,15 +185,15 @@ func scheduleAlarm(c *machine.Catalog) string {
 	switch s := c.Schedule; {
 	case s == nil:
 	case s.Lapsed == protocol.Revoked:
-		return fmt.Sprintf("the scheduled upgrade to %s %s will not happen, since %s was revoked. Schedule it again, or clear it with `rulebook cancel`", s.Name, s.Label, s.By)
+		return fmt.Sprintf("the scheduled upgrade to %s will not happen, since %s was revoked. Schedule it again, or clear it with `rulebook cancel`", words.Title(s.Name, s.Label), s.By)
 	case !s.Pending():
-		return fmt.Sprintf("the scheduled upgrade to %s %s was refused when due (%s). Upgrade again, or clear it with `rulebook cancel`", s.Name, s.Label, s.Lapsed)
+		return fmt.Sprintf("the scheduled upgrade to %s was refused when due (%s). Upgrade again, or clear it with `rulebook cancel`", words.Title(s.Name, s.Label), s.Lapsed)
 	case s.Replaces != c.Active().Number:
-		return fmt.Sprintf("the scheduled upgrade to %s %s will be refused, since version %d is no longer active. "+
-			"Run `rulebook cancel`, and schedule it again", s.Name, s.Label, s.Replaces)
+		return fmt.Sprintf("the scheduled upgrade to %s will be refused, since version %d is no longer active. "+
+			"Run `rulebook cancel`, and schedule it again", words.Title(s.Name, s.Label), s.Replaces)
 	case c.ScheduleAwaitsVotes():
-		return fmt.Sprintf("the scheduled upgrade to %s %s waits, even past its time, until a majority is ready for its module. Calls are then refused, though for only %v if those votes may never come. "+
-			"Start any voters that are down, or run `rulebook cancel`", s.Name, s.Label, machine.LongestHold)
+		return fmt.Sprintf("the scheduled upgrade to %s waits, even past its time, until a majority is ready for its module. Calls are then refused, though for only %v if those votes may never come. "+
+			"Start any voters that are down, or run `rulebook cancel`", words.Title(s.Name, s.Label), machine.LongestHold)
 	}
 	return ""
 }
