@@ -16,5 +16,6 @@
 
 The formula for cores is the weakest, since its points are from different builds and numbers of voters. A later run of one voter on 16 cores, with 20 million accounts and 2,500 connections, was far above it:
 8, 12 to 13, and 15 cores at 150,000, 300,000 and 600,000 a second, where it gives 3.9, 5.8 and 9.5. We put that down to serving every caller alone, but did not separate it from the larger state.
+Seven voters of 8 cores then [bore it out](../docs/sizing.md): they took about 3 and 5 cores where it gives 2.75 and 5.75, and saturated just above the 480,000 a second at which it gives 8.
 
 **A wrong guess.** The sums put 5 million accounts on a machine of 8 GiB. But `quotas --fit` gives that machine about 1.06 GiB of receipts, and 60,000 keyed calls a second need 1.2. So the table says 16 GiB.

@@ -284,6 +284,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A rotation took a voter for a learner, by a file that nothing brought up to date](rotation-trusts-a-stale-list.md)
 - [The S3 store trusted its library's defaults](s3-store-and-its-library.md)
 - [A salvaged feed began after the archive had ended](salvage-feed-leaves-a-hole-after-the-archive.md)
+- [`salvage --archive` gave up if the survivor wrote a snapshot](salvage-gives-up-at-a-new-snapshot.md)
 - [`salvage` said nothing of a survivor that had halted](salvage-hides-a-halted-survivor.md)
 - [`salvage` left out places that held more](salvage-hides-places-that-hold-more.md)
 - [`salvage` dropped answered writes that its archive held](salvage-ignores-a-longer-archive.md)
