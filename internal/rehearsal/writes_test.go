@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/words"
 )
 
 // purses returns a ledger that has run some calls, each written like "add ada 7", and remembers those after a "forget".
@@ -149,7 +150,7 @@ func TestAnEarlierReplicaNeitherForksNorPassesARehearsal(t *testing.T) {
 func TestAMethodThatTheReplayNeverReachesIsNoPass(t *testing.T) {
 	l := purses(t, append(slices.Repeat([]string{"count ada 4000000"}, 1100), "add ada 7")...)
 	p := plan.Judge([]*plan.Plan{l.account(t, "testdata/purse/faulty")})
-	if got := findings(p); got != fmt.Sprintf("warned\nthe replay reached its limit after %d of 1,101 calls, before any call of add", p.Commands.Replayed) {
+	if got := findings(p); got != fmt.Sprintf("warned\nthe replay reached its limit after %s of 1,101 calls, before any call of add", words.Count(p.Commands.Replayed)) {
 		t.Errorf("got %s", got)
 	}
 }

@@ -25,6 +25,7 @@ Those of tables, sheets and the mended rewrite were built into modules. The sizi
 |---|---|---|
 | `runbook-sites.txtar` | It reads the metrics' names from the page on monitoring | As strict, since the table moved there |
 | `rehearsal.txtar`, `rehearsal-claims.txtar`, `rehearsal-failures.txtar`, and `steps_test.go` and `writes_test.go` of package `rehearsal` | The expected warnings have commas, `1 call` for `1 calls`, and `0` for `+0` | The same findings and numbers |
+| `TestRules` | The client may import the new `internal/words` | It imports only the standard library, so a caller still links nothing of the replica |
 
 ## Left alone
 
