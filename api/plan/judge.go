@@ -117,21 +117,20 @@ func (p *Plan) judgeAgreement() {
 	if !slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Interpreted != nil }) {
 		p.warn("no replica checked a sample in the interpreter")
 	}
-	if !p.compareDigests(func(r Replica) protocol.Digest { return r.Digest }) {
+	if !p.compareDigests(p.Replicas, func(r Replica) protocol.Digest { return r.Digest }) {
 		return
 	}
-	p.compareDigests(func(r Replica) protocol.Digest { return r.WritesDigest })
+	withWrites := slices.DeleteFunc(slices.Clone(p.Replicas), func(r Replica) bool { return r.WritesDigest == protocol.Digest{} })
+	p.compareDigests(withWrites, func(r Replica) protocol.Digest { return r.WritesDigest })
 }
 
-// compareDigests blocks unless the replicas that give a digest all give the same.
-func (p *Plan) compareDigests(of func(Replica) protocol.Digest) (agreed bool) {
+// compareDigests blocks unless some replicas all give the same digest.
+func (p *Plan) compareDigests(replicas []Replica, of func(Replica) protocol.Digest) (agreed bool) {
 	var said []string
 	var digests []protocol.Digest
-	for _, r := range p.Replicas {
-		if digest := of(r); digest != (protocol.Digest{}) {
-			said = append(said, fmt.Sprintf("%s got %.8s", r.Name, digest))
-			digests = append(digests, digest)
-		}
+	for _, r := range replicas {
+		said = append(said, fmt.Sprintf("%s got %.8s", r.Name, of(r)))
+		digests = append(digests, of(r))
 	}
 	if agreed = len(slices.Compact(digests)) <= 1; !agreed {
 		p.block(Disagreement, "the replicas disagree: %s. Check their binaries and their hardware", strings.Join(said, ", "))
