@@ -2,7 +2,7 @@
 
 **The problem.** In two of six runs of `rewrite-5m.json`, [one window](the-gains-again.md) had 82 or 113 ms, ten seconds after the rewrite, on a quiet host. The rewrite's own windows had 38 ms, against the control's 31.
 
-A trial build noted every process's slow syncs, turns and stalls, and its collections, compilations, snapshots and flushes. A script set those beside the p99 of each tenth of a second, a *slice*.
+A trial build (79f56d85) noted every process's slow syncs, turns and stalls, and its collections, compilations, snapshots and flushes. A script set those beside the p99 of each tenth of a second, a *slice*.
 It ran twelve times on two machines of 32 cores, with every answer checked.
 
 ## The lone window was an earlier build's
