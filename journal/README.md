@@ -176,5 +176,6 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 
 - [Every panic and fixed limit in the log's way](panics-and-limits.md)
 - [Checking the promises from outside](promise-check.md)
+- [Checking the promises across the roll, midnights and full disks](promises-across-the-roll.md): every way in, with seven voters and nine.
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Pools of cover](pools-of-cover.md): what must hold of Diameter grants, a search for histories that break it, and a mechanism that was later replaced by one quota for each name.

@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 141 promises. The checks before release 1.3.0 knew the first 89, those up to 160c7105 the first 111, and the next the first 119. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-of-tables-timers-and-healing), one [after the work on speed](#the-check-after-the-work-on-speed), one [at 160c7105](#the-repeat-at-160c7105), one [of release 1.3.0 before its last fixes](#the-check-of-release-130), one [after the fixes of a9152b7](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), [an earlier one](#the-check-after-1ae3293), and [the first](#the-first-check-at-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 141 promises. The checks before release 1.3.0 knew the first 89, those up to 160c7105 the first 111, and the next the first 119. This page has the checks against it, each by someone who wrote none of the system: [the latest](promises-across-the-roll.md), one [of tables, timers and healing](#the-check-of-tables-timers-and-healing), one [after the work on speed](#the-check-after-the-work-on-speed), one [at 160c7105](#the-repeat-at-160c7105), one [of release 1.3.0 before its last fixes](#the-check-of-release-130), one [after the fixes of a9152b7](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), [an earlier one](#the-check-after-1ae3293), and [the first](#the-first-check-at-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
 
