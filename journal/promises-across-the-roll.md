@@ -31,6 +31,8 @@ Two runs shared five saturated cores. Each was `go run ./internal/proof/audit -s
 | 8f77b673 | 4106 | `-only ordeal` | 189,592 commands, 531,180 lines, 15 exports | Passed |
 | 5e2bb26e | 4115 | `-only` amnesia, ghosts, partition, pause, damage, diverge, oldhost, behind, probation, batch, revoke | 210,752 commands, 222,326 lines | Passed |
 | 5e2bb26e | 4116 | The drill: `midnight.json --accounts 200000 --rate-scale 0.1` | 660,000 commands | **Failed** `alarm`, below. Every answer was right |
+| 868ad56f | 4120 | `-only diameter` | 43,922 requests | Passed |
+| 868ad56f | 4121 | `-only midnight` | 40,532 commands | Passed |
 
 Four more were stopped for lack of cores, with no violation so far and their histories unchecked: first tries of 4102, 4103 and 4104, and a `-roll -only ordeal` on seven voters whose archive had passed `verify`.
 In that one every rewrite was slow, and each check of the archive replayed them all for a minute. Now only every third is slow.
