@@ -160,6 +160,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The audit's runs](audit.md): every one, and a review of its own corrections.
 - [Review: descriptions across a change of history](reviews/describe.md): a pointer that came back.
 - [Review: commands beside a silent replica, and a disk's need](reviews/finishing.md): three small faults, and how late the alarm can come.
+- [Review: the last changes before release 1.3.0](reviews/releasing.md): what a skipped snapshot costs, a replaced check, and what the shorter pages lost.
 - [Attacking our own cluster](attacks.md): what held, what an observer's key could do, one budget for clients' memory, a seat for everyone, replies that wait, the fuzzing, and a second round that found a crash.
 - [What each key can do, at each path](keys-and-paths.md): every kind of key at both ports, at replicas that serve, have halted, are cut off or are empty.
 - [Less to carry](less-to-carry.md): one rig for the drill and the audit, a plain protocol in place of the tunnel around gRPC, and the size of the code.
