@@ -30,7 +30,7 @@ The programs build for macOS on arm64.
 | The simulator's `checkSnapshot` | A replica need not part if its disk comes to hold the history that its snapshot names, and that keeps the batch | The old check was wrong: it judged by a history that the replica had left. The new one has the same 100 ms, demands parting in every other case, and also checks that the batch is final in the later history. `checkStart` still covers a crash in between |
 | `TestSeeds`, `TestOutages`, `TestSteps` | Their bodies are shared with nine voters | The same draws in the same order |
 | The audit's `midnight` | Calls go by every way in, with three tries | The same deeds and faults. Stricter: every write in doubt is settled, and one that ran unanswered fails |
-| Its `diameter`, `squall` and `-changes` | Shared helpers, and bills in billionths | The bills are as exact. `-changes` was read only in part |
+| Its `diameter`, `squall` and `-changes` | Shared helpers, and bills in billionths | The same faults, and bills as exact. `squall` and `-changes` were read, and not run |
 | `TestReleasedLevelsAreUnchanged` | Level 4, and reading states back | Stricter |
 | `encodings.txtar`, `TestOnlyAReplicaWithNoSocketMayDieOfSIGTERM` | No iconv, awk or Bash | The same cases and verdicts |
 
@@ -42,6 +42,7 @@ All on three shared cores, and all passed.
 
 - The simulator's stories, its tests of snapshots, growth and short disks, 16 seeds each of `TestSeeds` and `TestStormsOnShortDisks`, and seed 13818019 of `TestWideReckless`.
 - The drill's `TestSmoke` and `TestSharesOfTheLoadStreamToAChecker`. The other drills did not run.
+- The audit, once, with `-seed 4201 -rate 400 -accounts 2000 -only midnight,diameter`. Its midnight checked 51,924 commands.
 - The fixtures, the fuzzers' seeds, and four new or changed tests five times under the race detector.
 
 Of the new tests, the storms on nine voters take 10 processor-seconds, the fuzzers' seeds about 10 s, and the test of table sizes 11 s under the race detector. All the checks together take 28,000 processor-seconds.
