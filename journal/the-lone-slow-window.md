@@ -45,3 +45,24 @@ At 30 million no turn is let pass, so that change gains nothing at full size. On
 | Time slices of 0.1 ms, [again](the-first-window.md) | 0.4 ms worse, and 1.7 and 0.7 better. Too little for a change to every thread |
 
 **What is left.** A collection holds up one voter for 10 to 28 ms, and compiling brings several on at once. Two interpreted modules hold 116 of the 140 MB that it scans. Removing an old snapshot sometimes holds up every sync on its disk for 15 to 27 ms.
+
+## The final code against its control
+
+At 2835e1ac, on a third machine: `drill workloads/rewrite-5m.json --json`, with `duration_s` cut to 65. Each control (`--no-events`, cut to 45 s) came before its run.
+No run had a violation, an election, a refusal or an unanswered command. We did not run 1.2.0 again, nor `midnight.json`.
+
+| | Write p99 of each window, ms. The rewrite's first three are in bold | Price change, s | Rewrite, s | Waits for the host, s |
+|---|---|--:|--:|--:|
+| Control | 33, 39, 36, 68, 68, 92, 33, 32, 33 | | | 42 |
+| Run | 34, 33, 46, 33, **58, 55, 40,** 35, 33, 31, 32, 31, 31 | 0.93 | 15.9 | 105 |
+| Control | 32, 30, 30, 31, 60, 63, 65, 59, 31 | | | 6 |
+| Run | 32, 30, 39, 60, **37, 33, 32,** 30, 29, 29, 30, 29, 29 | 0.83 | 15.1 | 4 |
+| Control | 32, 30, 30, 31, 30, 30, 53, 61, 124 | | | 2 |
+| Run | 31, 30, 31, 54, **67, 35, 31,** 28, 28, 30, 29, 29, 29 | 0.88 | 14.7 | 3 |
+
+**This does not show 1.2 times the control.** The worst windows, of 58, 37 and 67 ms, are below the controls' only because those were disturbed.
+Against a calm window's 30 to 32 ms, the one rewrite that no slow spell touched had about 1.2 times. No slow window followed any rewrite.
+
+**Every run here had a slow spell of 10 to 20 s, which we have not traced,** also with no upgrade and on a quiet host.
+The last two trial runs with the new tables and the history's write-back had none, and [an earlier machine's syncs](the-sweeps-stalls.md#together) had spells like these.
+So we suspect this machine's disk, but have not ruled out a change of ours.
