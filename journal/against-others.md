@@ -3,7 +3,7 @@
 **The question.** Is Rulebook worth having, beside a stored function in a replicated database? We aimed at three times the rate of
 batched PostgreSQL, and a rewrite five times as fast at a lower p99. **We met only the lower p99.**
 
-[The third round](#the-third-round) has the latest figures. [compare/](../internal/proof/compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
+[The fifth round](#the-fifth-round) has the latest figures. [compare/](../internal/proof/compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
 quiet machines of 32 cores. The *new* figures are of one run, with Rulebook at **9a812c0** (`--systems rulebook,postgres --styles few,many,batched,gateway`).
 The *older* are from the other machine, with f80f9cd, and of one to three runs. The money added up in every trial.
 
@@ -110,3 +110,33 @@ The goal was twice PostgreSQL's rate, on 1,000 connections. **We are level.** Ea
 | PostgreSQL, gateway | 286 | It missed 247,000 commands |
 
 So only Rulebook sustained the lower rate, but PostgreSQL has done so before. We did not time the rewrite.
+
+## The fifth round
+
+For release 1.3.0, at commit c1e8269a, PostgreSQL 15.18 and Rulebook took turns, three times each, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. We ran `sync` after the build and after each run.
+**Rulebook has the lower p99 at 240,000 a second and during a rewrite. The highest rates are still about level, and PostgreSQL with four workers still rewrites faster.**
+
+    go build -C internal/proof/compare -o compare.bin . && cd internal/proof/compare
+    ./compare.bin --systems postgres --styles gateway --rates 240000,340000 --rewrite 15s
+    ./compare.bin --systems rulebook --styles many --rates 240000,340000 --rewrite 15s
+
+| Each run, in ms | 240,000/s: p99 | p50 | 340,000/s: p99 | p50 |
+|---|--:|--:|--:|--:|
+| Rulebook, 1,000 connections | 81, 79, 81 | 42, 41, 42 | 519, 412, 234 | 292, 234, 91 |
+| PostgreSQL, gateway | 233, 96, 97 | 46, 43, 43 | 2,015, 559, 401 | 918, 78, 71 |
+
+Both sustained the lower rate three times. Rulebook sustained the higher once and PostgreSQL never, but their p99s there overlap, and PostgreSQL had the lower p50 in two runs.
+PostgreSQL missed 8,025 commands in its first run at the higher rate. Nothing else was missed, and the money added up in every trial.
+
+| Rewriting a million records at 30,000/s | Time, s | p99, ms |
+|---|--:|--:|
+| Rulebook, 1,000 connections | 4.2, 4.4, 4.2 | 28, 29, 28 |
+| PostgreSQL, gateway, one worker | 4.4, 4.5, 4.5 | 81, 74, 82 |
+| The same, four workers | 2.6, 2.4, 2.3 | 836, 737, 698 |
+
+| Each whole run, with its setup and checks | Processor-seconds used | Withheld by the host |
+|---|--:|--:|
+| Rulebook | 1,584, 1,420 and 1,384 | 8.5, 8.5, 4.7 |
+| PostgreSQL | 538, 498 and 488 | 3.8, 1.0, 1.0 |
+
+So Rulebook used 2.9 times the processor time. Twice PostgreSQL's rate remains out of reach when seven replicas share one machine.
