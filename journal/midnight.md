@@ -64,3 +64,23 @@ The next thing to try is to have steps give way sooner, with a lower `feltBusy` 
 
 The way back was run with 5 million accounts and three voters on 16 busy cores, with the load cut to 50 s. The wrong rewrite took 29 s and the mend 16 s, and a replica needed 5.1 GiB.
 All 3 million answers and all final accounts were right.
+
+## Again, for release 1.3.0
+
+At commit 1e7f4edc the control and the renewals took turns on one virtual machine of 32 cores, in the order below. The load outlasted the renewals each time. No run had a violation, a refusal or an election.
+
+    jq '.duration_s=95' workloads/midnight.json >W.json
+    go build -o drill.bin ./cmd/drill && CGO_ENABLED=0 go build -o /dev/null ./cmd/rulebook && sync
+    ./drill.bin W.json --no-faults --json --report ''      and with --no-events in place of --no-faults
+
+| Run | Worst window | Median window | p50 | Renewals took | A replica's cores, and GiB | Processor-seconds withheld |
+|---|--:|--:|--:|--:|--:|--:|
+| Control | 150.5 ms in its first window, and then 38 | 30.8 | 17.3 | | 2.34, 3.3 | 16.5 |
+| Renewals | 35.7 | 32.9 | 18.8 | 74.6 s | 2.57, 3.9 | 7.8 |
+| Control | 32.9 | 28.6 | 16.3 | | 2.27, 3.3 | 2.6 |
+| Renewals | 38.9 | 34.6 | 19.8 | 77.9 s | 2.63, 4.0 | 13.0 |
+| Control | 33.5 | 29.1 | 16.6 | | 2.39, 3.3 | 4.0 |
+| Renewals | 36.6 | 34.4 | 19.8 | 77.4 s | 2.69, 4.0 | 10.0 |
+
+**These runs meet the target of 1.25 times.** Against the best control, their worst windows give 1.09, 1.18 and 1.11, and their median windows 1.15, 1.21 and 1.20.
+The host was far quieter than before, and we ran no older commit on it, so this shows no gain in the product. Once more the first run on a new machine had a slow first window, despite the `sync`. We did not trace it.
