@@ -29,3 +29,30 @@ We ran `drill workloads/rewrite-5m.json --json` on one quiet machine of 32 cores
 - **The disk is a small part.** A 4 KiB probe, synced ten times a second during part of each run, took 0.6 to 1.3 ms, with a p99 of 4 to 9 ms.
 
 On one core a command takes 4.7 µs and a swept record 2.6 to 2.8 µs: see [the replay](replay-and-its-figures.md).
+
+## Against release 1.3.0
+
+The baseline and commit 828f5b2a took turns, three times each, on one virtual machine of 32 cores. To fit our time, we cut the workload to a million accounts and 35 s, still at 60,000/s. No run had a violation.
+
+    jq '.accounts=1000000|.duration_s=35|.events[0].at_s=5|.events[1].at_s=10' workloads/rewrite-5m.json >W.json
+    go build -o drill.bin ./cmd/drill && CGO_ENABLED=0 go build -o /dev/null ./cmd/rulebook && sync
+    ./drill.bin W.json --json --report ''
+
+| Each run | 81eb110 | 828f5b2a |
+|---|--:|--:|
+| p50, ms | 932, 138, 79 | 21, 17, 16 |
+| p99, ms | 13,697, 571, 518 | 40, 32, 30 |
+| p99 during the price change, ms | 406, 379, 396 | 66, 70, 73 |
+| p99 during the rewrite, ms | 15,008, 580, 526 | 41, 35, 31 |
+| Highest write p99 of all seven windows, ms | 20,185, 602, 571 | 43, 38, 38 |
+| Slowest command, ms | 26,692, 635, 617 | 111, 91, 111 |
+| Refused | 781,299, 0, 0 | 0, 0, 0 |
+| Price change, s | 2.0, 1.7, 1.5 | 0.9, 0.9, 0.9 |
+| Rewrite from its submission, s | 34.3, 28.1, 28.2 | 6.2, 5.6, 5.2 |
+| Cores of all seven | 16.7, 16.3, 16.7 | 14.7, 15.0, 14.8 |
+| A replica's memory, GiB | 1.1, 0.9, 0.9 | **1.7, 1.8, 1.6** |
+| Generator's lag at p99, ms | 397, 26, 22 | 3.3, 1.9, 1.6 |
+| Processor-seconds that the host withheld | 65, 73, 13 | 114, 20, 2 |
+
+**By the medians, the rewrite is five times as fast, at a sixteenth of the p99, and a replica takes 1.8 times the memory.** All the baseline's rewrites outlasted the load and ended faster without it, which flatters their times.
+The host was busy in the first runs. Each commit ran its own drill, so the gain includes what the drill has gained.
