@@ -4,6 +4,7 @@ Every change to an existing fault test, story, seed or workload, with its reason
 Those of release 1.3.0 are listed by area, with what each review attacked: [the tariff](reviews/tariff.md), [the gateway](reviews/gateway.md), [the engine](reviews/engine.md), [Kafka and the archive](reviews/streams.md), [the rehearsal](reviews/rehearsal.md), [levels](reviews/levels.md), [membership](reviews/members.md) and [the simulator](reviews/sim.md).
 Its work on speed is listed likewise: [the blocks](reviews/block-engine.md), [the table](reviews/store.md), [the sandbox](reviews/guest.md), [snapshots](reviews/size.md), [the front door](reviews/door.md), [batches](reviews/batch.md), [the sweep's pace](reviews/window.md), [the drill](reviews/drill.md) and [those reviews' own changes](reviews/second.md).
 So are [steps](reviews/steps.md), [parts and sheets](reviews/parts-and-sheets.md), [wakes](reviews/wakes.md), [steps from outside](reviews/steps-from-outside.md), [declines](reviews/watch.md), [disks](reviews/disks.md), [healing](reviews/healing.md), [Lanterna's v6](reviews/lanterna-v6.md), [the tail](reviews/tail.md), [the trimmed call](reviews/trim.md) and [a second reading of those reviews](reviews/second-reading.md).
+The last changes are under [descriptions](reviews/describe.md), [silent replicas and disks](reviews/finishing.md), [the manual](reviews/manual.md) and [the release](reviews/releasing.md).
 
 ## Three tests that failed in whole runs of 1.3.0
 
