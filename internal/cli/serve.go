@@ -16,9 +16,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/size"
 )
@@ -67,9 +70,14 @@ func (c *serveCommand) Run(ctx context.Context, out *output) error {
 			return err
 		}
 	}
+	data := cmp.Or(c.Data, filepath.Join(c.Dir, cluster.DataFolder))
+	// A replica must start on a full disk too, where a sync may fail.
+	if err := errors.Join(storage.SyncCopy(vfs.Default, c.Dir), storage.SyncCopy(vfs.Default, data)); err != nil {
+		out.logger().Warn("could not sync this replica's folder, so a power cut may lose files that were just copied there", "error", err)
+	}
 	return serve(ctx, c.Listen, c.Monitor, node.Config{
 		File: credentials.File, Self: self, Credentials: credentials,
-		Data: cmp.Or(c.Data, filepath.Join(c.Dir, cluster.DataFolder)), Log: out.logger(), SnapshotEvery: c.SnapshotEvery, FeedBytes: int(c.FeedMiB) << 20,
+		Data: data, Log: out.logger(), SnapshotEvery: c.SnapshotEvery, FeedBytes: int(c.FeedMiB) << 20,
 	})
 }
 

@@ -4,6 +4,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 [Known issues](../../docs/known-issues.md) lists what is open now. The bugs that were found before release 1.1.0 are in [one table](first-release.md).
 
 - [In an overload, busier clients could keep another from getting any answer](a-client-starves-in-overload.md)
+- [A power cut destroyed logs that began in a freshly copied folder](a-copied-folder-is-not-synced.md)
 - [One caller's flood of requests starved a replica, until it refused others with `no_majority`](a-flood-starves-a-replica.md)
 - [A late overshoot takes the next grant's terms](a-late-overshoot-takes-the-next-grants-terms.md)
 - [A loan bills a bundle in money](a-loan-bills-a-bundle-in-money.md)
