@@ -194,3 +194,46 @@ It answered at most 68,700 a second, and refused 52,247 times. Within 10 s of th
 | 0 | 0.27 to 0.37 | 0.9 to 1.9 | Overloaded, with waits of 9 s |
 
 With none, the voters carry the 900 clients themselves. The lead kept changing hands, so that row gives the three voters that held it, whose hosts took a quarter of their time.
+
+## Release 1.1.0
+
+*Full size* is 30 million accounts on seven machines of 8 cores and 32 GiB, at three sites. *One machine* is 5 million accounts, with the replicas and the load sharing 32 cores.
+Each figure is of one run, unless several are listed. The full-size ones are of commit a324507, or of commits up to 75 minutes older where they have a star.
+
+| What | Measured | Target |
+|---|---|---|
+| **A rewrite at full size,** `rewrite-30m.json`, three runs | | |
+| Worst window, at 60,000 commands/s | 44, **68** and **78 ms** | 50 ms |
+| Slowest command | 170, **285** and 184 ms | 250 ms |
+| Rewrite of every record | **48, 104 and 56 s** | 30 s |
+| Price change, refusals, memory | 0.6 s, none, 15.2 GiB | 1 s, none, 18 GiB |
+| No upgrade, on the machines of the two worse runs | A p99 of **52 ms,** and a worst window of 91 ms | 40 ms |
+| At 120,000/s\* | **52 ms,** slowest 90 ms, rewritten in 46 s | 50 ms |
+| At 120,000/s on cold keys | **86 ms,** slowest 177 ms, rewritten in 123 s | 50 ms |
+| At 240,000/s on cold keys, `peak-30m.json` | 81 ms, rewritten in 70 s, none refused, 14.5 GiB | 100 ms, 120 s, 20 GiB |
+| Over HTTP, with a key on every write\* | 46 ms, slowest 116 ms | 50 ms, 250 ms |
+| Over Diameter | **173 ms,** slowest **314 ms,** in a run that had 209 ms before any upgrade. Commit a6b95cd had 45 and 99 ms. A killed gateway costs 84 ms | 60 ms, 260 ms |
+| **Faults at full size** | | |
+| Site A cut off at 120,000/s, `site-loss-30m.json`, four runs\* | Gaps of 542 to 963 ms; **89 to 152 ms** while degraded | 1 s, 80 ms |
+| Leader frozen, site cut off, leader killed, `failover-30m.json`, unchecked\* | Gaps of 702, 785 and 499 ms; 78 ms while degraded | 1 s, 80 ms |
+| Leader stopped on purpose\* | Longest wait **128 ms** | 100 ms |
+| Catching up from 2 million commands behind, and from an empty disk\* | 4 s, and 115 s | 30 s, 5 min |
+| All seven restarted\* | No answer for 40 s | 120 s |
+| **Data out, at full size and 60,000/s**\* | | |
+| Lag of the feed, and of the archive, p99 | 46 ms, and 0.6 s | 1 s, 2 s |
+| Catching up, for the feed and the Kafka exporter | Over 430,000/s; **130,000/s** from a replica short of cores | 180,000/s |
+| Worst window with readers, over that without, three pairs | **1.4, 1.5** and 1.04 times, on hosts too noisy to tell | 1.1 times |
+| Every voter destroyed | Serving after 259 s, with no answered command missing | 15 min, 2 s |
+| Compressed export | 3 min 39 s, in 0.4 GiB | 5 min |
+| **One machine** (commits 3772336 and 1771578) | | |
+| `catch-up.json`, on a busy host | From 2 million behind in 14 s, from an empty disk in 29 s, all restarted in 18 s; **73 ms** | 30, 30 and 20 s; 70 ms |
+| `failover.json` at 120,000/s | Gaps of 309 to 504 ms; 89 ms while degraded; **136 ms** as a rewrite began; rewrites of 48 and **56 s** | 1 s, 120 ms, 70 ms, 50 s |
+| A voter stutters, `stutter-5m.json` | A worst window of 49 ms, and of 64 ms without the fault | 1.25 times |
+| `overload.json` on two cores, three runs | The worst rate is **80, 43 and 59%** of the best. The p99 is at most 2.1 times the p50. The least served client gets 82, **38** and 56% of the mean | 90%, 3 times, 50% |
+| **Highest rates** | | |
+| Go client, in a full-size rewrite (commit a6b95cd) | 448,000/s, against 213,000 for commit 6f13989 in turn | Twice |
+| HTTP, and Diameter, with 5 million accounts\* | 280,000/s at a p99 of 75 ms, and 240,000/s at 155 ms. Beyond that, the load's machines fell behind | |
+| **The fleet** (commit 0c9491c, and not measured since) | | |
+| 200 machines of one core, with 93 observers, at 10,000/s | **215 ms,** slowest 479 ms, rewritten in 262 s | 100 ms, 500 ms, 5 min |
+
+We have run the fleet on 200 machines, and never on the 1,000 that it was specified for. [PostgreSQL and etcd](against-others.md) have a page of their own.

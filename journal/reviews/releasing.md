@@ -54,3 +54,7 @@ These are restored.
 - **The changelog:** that nothing is served below level 3; the Go options `ExpectRise` and `KeepSchedule`; a step before a rotation; the early `overloaded`; that a backup no longer compiles the rules; and the archiver's new default rate.
 - **Levels:** how the list of relays is stored, what a revoked name's files count, and that a sweep pauses beyond the quota.
 - **Containers:** that a repeated first start needs all voters stopped, and makes a new history.
+
+## The reviews' own changes
+
+A second reading of 2fe46d88, 4b7dc0cf, ef7d44d9, 05ac5d92, e4ff6fdc and cde4cdc8 found no defect and no change to stored text, and judged their changed tests as strict. It did not attack them.
