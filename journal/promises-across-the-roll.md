@@ -73,3 +73,9 @@ None was planted for the new checks of the level, or in the bills of `voyage`.
 - **Broken, as before and as documented:** 25, in the cases X2 and X3. That is by reading.
 - **Not checked:** all the rest. Among them are every figure of speed and size, Kafka, S3, wrong clocks, short memory, rehearsals, hostile callers, and the Go client of 1.2.0 except inside its command line and gateway.
   `ordeal` did not run with nine voters. `-roll` ran to its end with seven only on the copy with planted bugs.
+
+## After the last fix
+
+We ran `-roll`, `ordeal`, `vigil`, `voyage`, the eleven episodes and the drill above twice more, on a machine that did little else. Seeds 5101 to 5106 ran at 828f5b2a, and 5202 to 5207 at 2fe12a7a, which has the release's last fix.
+Between them, each of the first four had seven voters and nine. All twelve passed.
+None of them could have found that last bug, since their power cuts spare [files that another program has copied](bugs/a-copied-folder-is-not-synced.md).
