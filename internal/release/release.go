@@ -15,7 +15,7 @@ import (
 )
 
 // Version is this release's number.
-const Version = "1.3.0"
+const Version = "1.4.0"
 
 // The levels.
 const (
@@ -33,7 +33,7 @@ const (
 	// LowestServed is the lowest level at which it answers callers, or runs beside another release.
 	LowestServed = 3
 	// Highest is the highest level that it knows. A new cluster starts there.
-	Highest = 4
+	Highest = 5
 )
 
 // Levels returns the range at which this binary serves.
