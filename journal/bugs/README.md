@@ -1,7 +1,7 @@
 # Notes on bugs
 
 Each note says what went wrong, why, what was tried, and which test holds the fix. A note describes the code of its own day:
-[Known issues](../../docs/known-issues.md) lists what is open now. The bugs that were found before release 1.1.0 are in [one table](first-release.md).
+[Known issues](../../README.md#known-issues) lists what is open now. The bugs that were found before release 1.1.0 are in [one table](first-release.md).
 
 - [In an overload, busier clients could keep another from getting any answer](a-client-starves-in-overload.md)
 - [A power cut destroyed logs that began in a freshly copied folder](a-copied-folder-is-not-synced.md)

@@ -6,7 +6,7 @@
 //		return
 //	}
 //
-// To see it fail, run it with RULEBOOK_SHOW_BUGS=1. docs/known-issues.md lists each one.
+// To see it fail, run it with RULEBOOK_SHOW_BUGS=1. The known issues in the project's README.md list each one.
 package known
 
 import (
@@ -45,7 +45,7 @@ func judge(output []byte, ended error, sign string) error {
 	var failed *exec.ExitError
 	switch {
 	case ended == nil:
-		return errors.New("the test of an open bug passes: remove its mark, and its entry in docs/known-issues.md")
+		return errors.New("the test of an open bug passes: remove its mark or its reproduction, and its row of the known issues in README.md")
 	case !errors.As(ended, &failed):
 		return ended
 	case !regexp.MustCompile(sign).Match(output):

@@ -21,7 +21,8 @@ var (
 	unlinked = regexp.MustCompile(`[^\pL\pN_ -]`) // what a heading loses in its anchor
 	testName = regexp.MustCompile(`(?m)^func (Test\w+)`)
 	openBug  = regexp.MustCompile(`known\.Bug\(t`)
-	evidence = regexp.MustCompile("`(Test\\w+|[\\w-]+\\.(?:txt|txtar|json))`")
+	lastCell = regexp.MustCompile(`(?m)\| ([^|\n]*?) ?\|$`)
+	evidence = regexp.MustCompile("`(Test\\w+|[\\w-]+\\.(?:txt|txtar|json|py))`")
 )
 
 // filesEnding returns the repository's files whose names have a suffix.
@@ -137,12 +138,34 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 			open = append(open, path.Base(name))
 		}
 	}
-	listed := matches(evidence, text(t, "docs/known-issues.md"))
-	for _, name := range slices.Concat(open, listed) {
-		if name != "cluster.json" && slices.Contains(open, name) != slices.Contains(listed, name) {
-			t.Errorf("%s must be both marked as an open bug and listed in docs/known-issues.md, or neither", name)
+	for _, name := range filesEnding(t, ".py") {
+		if is, _ := path.Match("internal/proof/known/testdata/*-*.py", name); is {
+			open = append(open, path.Base(name))
 		}
 	}
+	listed := expectedFailures(t)
+	for _, name := range slices.Concat(open, listed) {
+		if slices.Contains(open, name) != slices.Contains(listed, name) {
+			t.Errorf("%s must be both marked as an open bug and named by a known issue in README.md, or neither", name)
+		}
+	}
+}
+
+// expectedFailures returns the tests in the last column of the known issues. Only the rows under a heading of their own may have none.
+func expectedFailures(t *testing.T) (names []string) {
+	_, section, found := strings.Cut(text(t, "README.md"), "\n## Known issues\n")
+	if !found {
+		t.Fatal("README.md has no known issues")
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
+	section, _, _ = strings.Cut(section, "\n### With no test yet\n")
+	for _, cell := range matches(lastCell, section) {
+		tests := matches(evidence, cell)
+		if names = append(names, tests...); len(tests) == 0 && cell != "Expected failure" {
+			t.Errorf("a known issue in README.md ends with %q, which names no test", cell)
+		}
+	}
+	return names
 }
 
 func TestTheArchitectureNamesEveryPackage(t *testing.T) {

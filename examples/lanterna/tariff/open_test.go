@@ -1,0 +1,79 @@
+package tariff_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/sdk/sdktest"
+)
+
+func TestAnEventThatWasStoredForAnHourIsChargedAfterLaterOnes(t *testing.T) {
+	if known.Bug(t, "got declined too_late") {
+		return
+	}
+	n := newNetwork(t)
+	stored := n.request("event", 1, 0, oneText)
+	n.wait(time.Hour)
+	n.browse(16)
+	n.send(stored).OK(nil)
+}
+
+func TestAnUndatedReportOfACrowdedOutSessionIsCharged(t *testing.T) {
+	if known.Bug(t, "a late report of 10 s was charged as 0") {
+		return
+	}
+	n := newNetwork(t)
+	n.undated = true
+	n.send(n.crowdOut())
+	if used := ada(n.Book).VoiceUsed; used != 10 {
+		t.Errorf("a late report of 10 s was charged as %d", used)
+	}
+}
+
+// A gateway passes on such requests only with --accept-undated.
+func TestAnUndatedCopyIsNotChargedAgainAfterFiveMinutes(t *testing.T) {
+	if known.Bug(t, "1 message and 10 s were charged as 2 and 20") {
+		return
+	}
+	n := newNetwork(t)
+	n.undated = true
+	n.replay(t, 1)
+}
+
+func TestAnUndatedCopyDoesNotFollowItsIMSIToTheNextHolder(t *testing.T) {
+	if known.Bug(t, `bob has paid \d+ for ada's event`) {
+		return
+	}
+	book := sdktest.Start(t, "../v6")
+	for _, name := range []string{"ada", "bob"} {
+		book.Call("open", tariff.Lookup{Account: name}).OK(nil)
+		book.Call("topup", tariff.Payment{Account: name, Amount: 1_000_000}).OK(nil)
+	}
+	event := tariff.CreditRequest{
+		Account: tariff.IMSIPrefix + someIMSI, Kind: "event", Session: 7, Kept: 300, Services: []tariff.ServiceUse{{Service: "sms", Want: 2}},
+	}
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: someIMSI}).OK(nil)
+	book.Call("credit_control", event).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: "001010000000002"}).OK(nil)
+	book.Advance(time.Hour)
+	book.Call("swap_sim", tariff.Swap{Account: "bob", IMSI: someIMSI})
+	book.Call("credit_control", event)
+	var bob struct{ Balance int64 }
+	if book.Call("balance", `{"account": "bob"}`).OK(nil).Reply.Decode(&bob); bob.Balance != 1_000_000 {
+		t.Errorf("bob has paid %d for ada's event", 1_000_000-bob.Balance)
+	}
+}
+
+func TestARollbackToRelease120ChargesABegunKilobyteOnce(t *testing.T) {
+	earlier := filepath.Join(release120(t), "v1")
+	if known.Bug(t, `"charged":10,"balance":80`) {
+		return
+	}
+	book := withAda(t, "v1", 100)
+	ask(book, "initial", 7, 0, octets(1, 0)).OK(credit(10, 90, tariff.Grant{}))
+	book.Upgrade(earlier)
+	ask(book, "update", 7, 1, octets(999, 0)).OK(credit(0, 90, tariff.Grant{}))
+}

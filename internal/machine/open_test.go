@@ -1,0 +1,118 @@
+package machine
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/internal/release"
+)
+
+// It matters only if every voter that ran the call has since loaded a snapshot.
+func TestASequencesAnswerOutlastsASnapshot(t *testing.T) {
+	if known.Bug(t, `the copy got out_of_sequence`) {
+		return
+	}
+	m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: variant(t, "whole")}, Options{RecallBytes: 1 << 20})
+	defer m.Close()
+	add := numbered(call(t, m, "add", `{"key": "a", "amount": 1}`), 1, 1)
+	apply(t, m, add)
+	loaded := restore(t, save(t, m.Snapshot()), m.options)
+	defer loaded.Close()
+	if r := toldOf(t, loaded, 0, add); r.Outcome != OK {
+		t.Errorf("the copy got %s", r.Reason)
+	}
+}
+
+// A call should hold a replica no longer than a step of the sweep may.
+func TestOneCallConvertsNoMoreThanASweepStep(t *testing.T) {
+	if known.Bug(t, `one call burned \d+ fuel in conversions`) {
+		return
+	}
+	slow, err := build.Module(t.Context(), "testdata/slow")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const records = 128
+	m := startBank(t)
+	for i := range records {
+		apply(t, m, call(t, m, "add", `{"key": "%d", "amount": 1}`, i))
+	}
+	upgrade(t, m, slow)
+	value, _, _ := m.Peek([]byte("0"))
+	one, err := m.workers[0].conversion(table.Record{Key: []byte("0"), Value: value})
+	if err != nil || one.Stuck != nil {
+		t.Fatal(err, one.Stuck)
+	}
+	receiptOf(t, m, call(t, m, "count", `{}`))
+	if burned := int64(records-m.Usage().Unconverted) * one.Fuel; burned > m.Catalog().Limits.SweepFuel+one.Fuel {
+		t.Errorf("one call burned %d fuel in conversions", burned)
+	}
+}
+
+func TestARepairThatWasRolledBackRunsNoMoreSteps(t *testing.T) {
+	if known.Bug(t, "the repair's code ran after its rollback") {
+		return
+	}
+	said := (&meeting{t: t}).play("start b11x\nopen a tick=1\nat 2\nupgrade a11 repair\nrollback\nat 5\nlook a\n")
+	if strings.Contains(said, "a timer:tick v2") {
+		t.Errorf("the repair's code ran after its rollback:\n%s", said)
+	}
+}
+
+func TestAStuckRecordCanBeDeletedThoughItHasATimer(t *testing.T) {
+	if known.Bug(t, "remove timed => refused record_stuck") {
+		return
+	}
+	said := (&meeting{t: t}).play("start a11\nopen timed note=panic tick=99\nupgrade tenths\nremove timed\n")
+	if !strings.Contains(said, "remove timed => ok") {
+		t.Error(said)
+	}
+}
+
+func TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked(t *testing.T) {
+	if known.Bug(t, `of the shop's 200 calls, \d+ were refused`) {
+		return
+	}
+	keyed := func(by string, calls int) (script string) {
+		for id := range calls {
+			script += fmt.Sprintf("call add key=a amount=1 id=%d life=24h by=%s\n", id, by)
+		}
+		return script
+	}
+	refusals := func(script string) int {
+		_, said := played(t, "start whole long_receipt_bytes=32768\n"+script)
+		return strings.Count(said, "refused receipts_full")
+	}
+	hoard, shop := keyed("mallory", 800)+"revoke mallory\n", keyed("shop", 200)
+	if refusals(shop) > 0 || refusals(hoard) == 0 {
+		t.Fatal("the quota must hold the shop's receipts, and not the hoard")
+	}
+	if refused := refusals(hoard+shop) - refusals(hoard); refused > 0 {
+		t.Errorf("of the shop's 200 calls, %d were refused", refused)
+	}
+}
+
+// One batch may not hold much more than a turn may, whatever share of the records it replaces.
+func TestOneBatchHoldsLittleOfALargeState(t *testing.T) {
+	if known.Bug(t, `holds a copy of \d+ MiB of records`) {
+		return
+	}
+	const records, recordBytes = 1500, 60_000
+	m := startBank(t)
+	var commands [][]byte
+	for i := range records {
+		apply(t, m, call(t, m, "set", `{"key": "%d", "pad": %d}`, i, recordBytes))
+		remove := call(t, m, "remove", `{"key": "%d"}`, i)
+		commands = append(commands, remove.Append(nil))
+	}
+	if err := m.ApplySome([]Batch{{Commands: commands}}); err != nil {
+		t.Fatal(err)
+	}
+	if held := m.Replaced().Bytes(); held > mostUnsettled {
+		t.Errorf("one batch holds a copy of %d MiB of records", held>>20)
+	}
+}
