@@ -109,3 +109,13 @@ func TestAStuckEntryIsExportedWholeAndApart(t *testing.T) {
 		t.Errorf("got %+v, and\n%s", s, text)
 	}
 }
+
+func TestAnExportCountsTheRowsOfATableThatTheActiveRulesLack(t *testing.T) {
+	const wallet = "../../../internal/rehearsal/testdata/wallet/"
+	l := newLedger(t, wallet+"first")
+	l.apply(machine.Command{Kind: machine.Call, Method: "fill", Args: []byte("\n\x03ann")})
+	l.activate(rules(t, wallet+"without"), 0)
+	if s, text := l.export(began); s.Totals["money"].Int64() != 100+900 {
+		t.Errorf("the totals are %v, of\n%s", s.Totals, text)
+	}
+}

@@ -41,7 +41,7 @@ type writer struct {
 	printer    *machine.Printer
 	settler    *machine.Settler
 	instant    int64
-	counter    *sandbox.Instance
+	counter    *machine.Counter
 	compressor compressor // or nil
 
 	// These are of the latest records.
@@ -51,28 +51,21 @@ type writer struct {
 	rows   []uint64 // by table
 	totals []big.Int
 
-	shares []int64
-	share  big.Int
+	share big.Int
 }
 
 func newWriter(c *machine.Catalog, loader machine.Loader, instant int64, compression Compression) (*writer, error) {
 	active := c.Active()
-	program, err := loader.Load(active.Module, c.Module(active.Number))
-	if err != nil {
-		return nil, fmt.Errorf("this host cannot run version %d: %w", active.Number, err)
-	}
+	var err error
 	w := &writer{
 		catalog: c, printer: machine.NewPrinter(c), settler: machine.NewSettler(c, loader), instant: instant,
-		shares: make([]int64, len(active.Description.Totals)),
+		counter: machine.NewCounter(c, loader, active.Number, active.Description.Totals),
 	}
 	switch compression {
 	case Gzip:
 		w.compressor, err = gzip.NewWriterLevel(nil, 2)
 	case Zstd:
 		w.compressor, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
-	}
-	if err == nil {
-		w.counter, err = program.InstanceAt(c.Level)
 	}
 	return w, err
 }
@@ -84,7 +77,7 @@ func (w *writer) close() {
 
 // lines returns the next part of the file, which is valid until the next call.
 func (w *writer) lines(ctx context.Context, records []table.Record) ([]byte, error) {
-	w.text, w.tally, w.totals = w.text[:0], Summary{}, make([]big.Int, len(w.shares))
+	w.text, w.tally, w.totals = w.text[:0], Summary{}, make([]big.Int, len(w.counter.Shares))
 	w.rows = make([]uint64, len(w.catalog.Tables))
 	for _, r := range records {
 		if err := w.line(ctx, r); err != nil {
@@ -156,12 +149,12 @@ func (w *writer) stuck(s *machine.Settled) (err error) {
 }
 
 func (w *writer) count(r table.Record, e *entry.Entry) error {
-	result, err := w.catalog.Shares(w.shares, w.counter, w.catalog.Active().Description, e)
+	result, err := w.counter.Count(e)
 	if err != nil || result.Outcome != sandbox.OK {
 		w.leaveOut(r)
 		return err
 	}
-	for i, share := range w.shares {
+	for i, share := range w.counter.Shares {
 		w.totals[i].Add(&w.totals[i], w.share.SetInt64(share))
 	}
 	return nil

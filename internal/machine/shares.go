@@ -1,27 +1,135 @@
 package machine
 
 import (
+	"fmt"
+	"slices"
+
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/schema"
 )
 
-// Shares fills in an entry's share of each total that some rules declare, given an instance of those. They are zero unless the result is OK.
-// Only rehearsals and exports count totals.
-func (r *Registry) Shares(into []int64, rules *sandbox.Instance, d *schema.Description, e *entry.Entry) (sandbox.Result, error) {
-	clear(into)
-	var fuel int64
-	for _, row := range e.Rows {
-		position, declared := d.Table(r.Tables[row.Table].Name)
-		if !declared || r.Tables[row.Table].Kept {
+// A Counter gives an entry's shares of some totals, on one goroutine. Only rehearsals and exports count totals.
+//
+// Rows outlast the versions that lack their table, and so do their shares. A row's share of a total
+// comes from the latest version that declares both the total and the table, in the layout that the row has.
+type Counter struct {
+	Shares []int64 // of the latest entry, for each total
+
+	catalog *Catalog
+	loader  Loader
+	sources [][]shareSource // by table
+	rules   []countingRules // by version
+}
+
+// A shareSource is a version that counts one table's rows.
+type shareSource struct {
+	*countingRules
+	position int          // of the table, in that version
+	totals   []totalPlace // those that it gives
+}
+
+// A totalPlace is a total's position in a Counter, and in a version.
+type totalPlace struct{ ours, theirs int }
+
+type countingRules struct {
+	*Version
+	instance *sandbox.Instance // once a row has needed it
+	shares   []int64
+}
+
+// NewCounter returns one for entries as some version leaves them. It lasts until Close.
+func NewCounter(c *Catalog, loader Loader, version uint32, totals []string) *Counter {
+	n := &Counter{Shares: make([]int64, len(totals)), catalog: c, loader: loader, sources: make([][]shareSource, len(c.Tables)), rules: make([]countingRules, len(c.Versions))}
+	for id, t := range c.Tables {
+		if !t.Kept {
+			n.sources[id] = n.findSources(t.Name, version, slices.Clone(totals))
+		}
+	}
+	return n
+}
+
+// Declarers returns the versions up to some one that declare a table in the layout that it then had, the latest first.
+func (c *Catalog) Declarers(table string, upTo uint32) (versions []*Version) {
+	var layout uint32
+	for i := range slices.Backward(c.Versions[:upTo]) {
+		v := &c.Versions[i]
+		if position, found := v.Description.Table(table); found && (versions == nil || v.Description.Tables[position].Layout == layout) {
+			versions, layout = append(versions, v), v.Description.Tables[position].Layout
+		}
+	}
+	return versions
+}
+
+func (n *Counter) findSources(table string, upTo uint32, wanted []string) (sources []shareSource) {
+	for _, v := range n.catalog.Declarers(table, upTo) {
+		d := v.Description
+		var s shareSource
+		for ours, name := range wanted {
+			if theirs := slices.Index(d.Totals, name); theirs >= 0 {
+				s.totals, wanted[ours] = append(s.totals, totalPlace{ours, theirs}), ""
+			}
+		}
+		if s.position, _ = d.Table(table); s.totals == nil || !d.Tables[s.position].Counted {
 			continue
 		}
-		result, err := rules.AddShares(into, position, row.Value)
-		if err != nil || result.Outcome != sandbox.OK {
-			clear(into)
-			return result, err
+		s.countingRules = &n.rules[v.Number-1]
+		s.Version, s.shares = v, make([]int64, len(d.Totals))
+		sources = append(sources, s)
+	}
+	return sources
+}
+
+// Omit leaves a table's rows out of every total.
+func (n *Counter) Omit(table string) { n.sources[n.catalog.findTable(table)] = nil }
+
+// Count fills in Shares. They are zero unless the result is OK.
+func (n *Counter) Count(e *entry.Entry) (sandbox.Result, error) {
+	clear(n.Shares)
+	var fuel int64
+	for _, row := range e.Rows {
+		for _, s := range n.sources[row.Table] {
+			result, err := n.add(s, row.Value)
+			if err != nil || result.Outcome != sandbox.OK {
+				clear(n.Shares)
+				return result, err
+			}
+			fuel += result.Fuel
 		}
-		fuel += result.Fuel
 	}
 	return sandbox.Result{Fuel: fuel}, nil
+}
+
+func (n *Counter) add(s shareSource, row []byte) (sandbox.Result, error) {
+	if err := n.start(s.countingRules); err != nil {
+		return sandbox.Result{}, fmt.Errorf("this host cannot run version %d: %w", s.Number, err)
+	}
+	clear(s.shares)
+	for _, t := range s.totals {
+		s.shares[t.theirs] = n.Shares[t.ours]
+	}
+	result, err := s.instance.AddShares(s.shares, s.position, row)
+	for _, t := range s.totals {
+		n.Shares[t.ours] = s.shares[t.theirs]
+	}
+	return result, err
+}
+
+func (n *Counter) start(r *countingRules) error {
+	if r.instance != nil {
+		return nil
+	}
+	program, err := n.loader.Load(r.Module, n.catalog.Module(r.Number))
+	if err == nil {
+		r.instance, err = program.InstanceAt(n.catalog.Level)
+	}
+	return err
+}
+
+// Close ends the instances that it has started.
+func (n *Counter) Close() {
+	for _, r := range n.rules {
+		if r.instance != nil {
+			r.instance.Close()
+		}
+	}
 }

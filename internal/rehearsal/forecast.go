@@ -52,11 +52,10 @@ func (j *job) forecasts() bool {
 }
 
 func (j *job) newForecaster(p *runner, next *course) *forecaster {
-	newFuture := func(c *course) future { return future{course: c, steps: p.settler(c), counter: j.newCounter(c.rules)} }
-	return &forecaster{
-		runner: p, old: newFuture(j.course(j.active, false)), next: newFuture(next), matcher: j.newMatcher(p, next),
-		now: j.scene.Time(), totals: sharedTotals(j.active.Description(), j.next.Description()),
-	}
+	newFuture := func(c *course) future { return future{course: c, steps: p.settler(c)} }
+	f := &forecaster{runner: p, old: newFuture(j.course(j.active, false)), next: newFuture(next), matcher: j.newMatcher(p, next), now: j.scene.Time()}
+	f.totals, f.old.counter, f.next.counter = j.newCounters(p, j.catalog.Active().Number, next)
+	return f
 }
 
 // A forecast is what came of some keys.
@@ -144,7 +143,7 @@ func (f *forecaster) compare(into *forecast) error {
 	var moved [2][]big.Int
 	for i, v := range []*future{&f.old, &f.next} {
 		var err error
-		if moved[i], err = f.movement(&v.counter, f.totals, []change{{before: v.first, after: v.record}}); err != nil {
+		if moved[i], err = f.movement(&v.counter, []change{{before: v.first, after: v.record}}); err != nil {
 			return err
 		}
 	}

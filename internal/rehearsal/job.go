@@ -26,7 +26,7 @@ type job struct {
 	activated int64
 
 	active, next *sandbox.Program
-	before       *sandbox.Program // whose totals are the ones to keep
+	before       uint32           // the version whose totals are the ones to keep
 	interpreted  *sandbox.Program // next in the other engine, or nil
 
 	// These are nil unless the sample goes through a pass, and unless it is forecast.
@@ -73,8 +73,8 @@ func (j *job) loadPrograms() (err error) {
 		return program
 	}
 	j.active, j.next = load(j.catalog.Active().Module), load(j.request.Module)
-	if j.before = j.active; j.repairsConversion() {
-		j.before = load(j.catalog.Versions[j.catalog.Converted-2].Module)
+	if j.before = j.catalog.Active().Number; j.repairsConversion() {
+		j.before = j.catalog.Converted - 1
 	}
 	if j.request.Interpret && err == nil {
 		j.interpreted, err = sandbox.Load(j.scene.Module(j.request.Module), sandbox.Options{Interpreter: true, Screened: true, Workers: 1})

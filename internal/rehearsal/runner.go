@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/sandbox"
 )
 
 const (
@@ -26,10 +25,9 @@ const (
 
 // A runner runs programs on one goroutine, at the rehearsal's pace.
 type runner struct {
-	ctx       context.Context
-	level     int // the state's format level
-	instances []*sandbox.Instance
-	settlers  []*machine.Settler
+	ctx      context.Context
+	counters []*machine.Counter
+	settlers []*machine.Settler
 
 	fuel   int64   // burnt in all
 	rest   float64 // for each unit of time that it works
@@ -40,23 +38,14 @@ type runner struct {
 
 func (j *job) newRunner() *runner {
 	rest := max(1/(coreShare*float64(j.host.Cores))-1, 0)
-	return &runner{ctx: j.ctx, level: j.catalog.Level, rest: rest, wokeAt: time.Now()}
+	return &runner{ctx: j.ctx, rest: rest, wokeAt: time.Now()}
 }
 
 func (j *job) runners() int { return max(int(coreShare*float64(j.host.Cores)), 1) }
 
-// start returns an instance that lasts until close.
-func (p *runner) start(program *sandbox.Program) (*sandbox.Instance, error) {
-	instance, err := program.InstanceAt(p.level)
-	if err == nil {
-		p.instances = append(p.instances, instance)
-	}
-	return instance, err
-}
-
 func (p *runner) close() {
-	for _, instance := range p.instances {
-		instance.Close()
+	for _, counter := range p.counters {
+		counter.Close()
 	}
 	for _, settler := range p.settlers {
 		settler.Close()

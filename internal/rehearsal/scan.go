@@ -193,9 +193,7 @@ func (j *job) report(sum *tally) {
 	if found.Fields = []plan.Field{}; j.fields != nil {
 		found.Fields, found.MoreFields = j.fields.report(sum.fields)
 	}
-	found.DroppedTotals = slices.DeleteFunc(append([]string{}, j.before.Description().Totals...), func(name string) bool {
-		return slices.Contains(j.next.Description().Totals, name)
-	})
+	_, found.DroppedTotals = j.totalsOf(j.before)
 	found.Events, j.plan.Lacks = sum.events, j.lacks(sum)
 	if sum.forecast != nil {
 		j.plan.Timers = sum.forecast.report(j.outcomes)

@@ -34,7 +34,8 @@ func (j *job) newTally(forecasts bool) tally {
 	if forecasts && j.outcomes != nil {
 		t.forecast = &forecast{fields: j.outcomes.newTallies()}
 	}
-	for _, name := range sharedTotals(j.before.Description(), j.next.Description()) {
+	totals, _ := j.totalsOf(j.before)
+	for _, name := range totals {
 		t.totals = append(t.totals, plan.Total{Name: name, Before: new(big.Int), After: new(big.Int), Examples: []plan.Mishap{}})
 	}
 	if j.fields != nil {

@@ -10,57 +10,80 @@ import (
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/schema"
 )
 
-func sharedTotals(old, next *schema.Description) []string {
-	return slices.DeleteFunc(slices.Clone(old.Totals), func(name string) bool { return !slices.Contains(next.Totals, name) })
+// totalsOf returns the totals that entries have shares of as some version leaves them, by whether the next rules declare them too.
+// They are that version's, and those of any table that it lacks and the next rules bring back.
+func (j *job) totalsOf(version uint32) (shared, dropped []string) {
+	next := j.next.Description()
+	all := slices.Clone(j.catalog.Versions[version-1].Description.Totals)
+	for _, t := range next.Tables {
+		declarers := j.catalog.Declarers(t.Name, version)
+		if len(declarers) == 0 {
+			continue
+		}
+		d := declarers[0].Description
+		if position, _ := d.Table(t.Name); d.Tables[position].Counted {
+			all = append(all, d.Totals...)
+		}
+	}
+	dropped = []string{}
+	for i, name := range all {
+		switch {
+		case slices.Contains(all[:i], name):
+		case slices.Contains(next.Totals, name):
+			shared = append(shared, name)
+		default:
+			dropped = append(dropped, name)
+		}
+	}
+	return shared, dropped
 }
 
-// A counter asks one version for an entry's shares of its totals.
+// A counter gives a stored entry's shares of some totals.
 type counter struct {
-	program  *sandbox.Program
+	*machine.Counter
 	registry *machine.Registry
-	instance *sandbox.Instance // once it has been needed
 	entry    entry.Entry
-	shares   []int64
 }
 
-func (j *job) newCounter(rules *sandbox.Program) counter {
-	return counter{program: rules, registry: j.supposed.Registry, shares: make([]int64, len(rules.Description().Totals))}
+// newCounters returns one for the entries as some version leaves them, and one for those of the next course. They last as long as the runner.
+// The second omits the tables that this very upgrade leaves out, so that money cannot go out of the rules' reach unnoticed.
+func (j *job) newCounters(p *runner, version uint32, next *course) (totals []string, before, after counter) {
+	totals, _ = j.totalsOf(version)
+	before = counter{Counter: machine.NewCounter(next.Catalog, j.host.Loader, version, totals), registry: next.Registry}
+	after = counter{Counter: machine.NewCounter(next.Catalog, next, next.Active().Number, totals), registry: next.Registry}
+	for _, t := range j.catalog.Active().Description.Tables {
+		if _, stays := j.next.Description().Table(t.Name); !stays {
+			after.Omit(t.Name)
+		}
+	}
+	p.counters = append(p.counters, before.Counter, after.Counter)
+	return totals, before, after
 }
 
 // count fills in a counter's shares, which are zero if it fails.
 func (p *runner) count(c *counter, r table.Record) (result sandbox.Result, err error) {
-	if c.instance == nil {
-		if c.instance, err = p.start(c.program); err != nil {
-			return result, err
-		}
-	}
 	if err := decode(c.registry, &c.entry, r); err != nil {
 		return result, err
 	}
-	result, err = c.registry.Shares(c.shares, c.instance, c.program.Description(), &c.entry)
+	result, err = c.Count(&c.entry)
 	p.fuel += result.Fuel
 	return result, err
 }
 
-func (c *counter) share(total string) int64 {
-	return c.shares[slices.Index(c.program.Description().Totals, total)]
-}
-
-// movement returns how far some changes move each of some totals. An entry that cannot be counted has no share.
-func (p *runner) movement(c *counter, totals []string, changes []change) ([]big.Int, error) {
-	moved := make([]big.Int, len(totals))
+// movement returns how far some changes move each total. An entry that cannot be counted has no share.
+func (p *runner) movement(c *counter, changes []change) ([]big.Int, error) {
+	moved := make([]big.Int, len(c.Shares))
 	tally := func(r table.Record, op func(z, x, y *big.Int) *big.Int) error {
-		if !exists(r) || len(totals) == 0 {
+		if !exists(r) || len(moved) == 0 {
 			return nil
 		}
 		if _, err := p.count(c, r); err != nil {
 			return err
 		}
-		for i, name := range totals {
-			op(&moved[i], &moved[i], big.NewInt(c.share(name)))
+		for i, share := range c.Shares {
+			op(&moved[i], &moved[i], big.NewInt(share))
 		}
 		return nil
 	}

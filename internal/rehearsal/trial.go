@@ -36,7 +36,8 @@ type trial struct {
 
 func (j *job) newTrial(rules *sandbox.Program) *trial {
 	next := j.course(rules, true)
-	t := &trial{runner: j.newRunner(), registry: next.Registry, now: j.scene.Time(), versions: next.Versions, before: j.newCounter(j.before), after: j.newCounter(rules)}
+	t := &trial{runner: j.newRunner(), registry: next.Registry, now: j.scene.Time(), versions: next.Versions}
+	_, t.before, t.after = j.newCounters(t.runner, j.before, next)
 	if !j.request.Repair {
 		t.earlier = t.settler(j.course(j.active, false))
 	}
@@ -161,7 +162,7 @@ func (t *trial) compareShares(old, converted table.Record, into *tally) error {
 	}
 	for i := range into.totals {
 		total := &into.totals[i]
-		before, after := t.before.share(total.Name), t.after.share(total.Name)
+		before, after := t.before.Shares[i], t.after.Shares[i]
 		t.scratch = binary.AppendVarint(binary.AppendVarint(t.scratch, before), after)
 		total.Before.Add(total.Before, t.share.SetInt64(before))
 		total.After.Add(total.After, t.share.SetInt64(after))

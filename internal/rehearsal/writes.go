@@ -86,9 +86,9 @@ func (j *job) writesDigest() protocol.Digest {
 }
 
 func (j *job) newLockstep(stretch *past.Stretch) (s *lockstep, err error) {
-	s = &lockstep{runner: j.newRunner(), totals: sharedTotals(j.active.Description(), j.next.Description())}
-	s.old = side{j.newWorld(j.active, false, stretch), j.newCounter(j.active)}
-	s.next = side{j.newWorld(j.next, true, stretch), j.newCounter(j.next)}
+	s = &lockstep{runner: j.newRunner()}
+	s.old.world, s.next.world = j.newWorld(j.active, false, stretch), j.newWorld(j.next, true, stretch)
+	s.totals, s.old.counter, s.next.counter = j.newCounters(s.runner, j.catalog.Active().Number, s.next.course)
 	s.fields = j.newMatcher(s.runner, s.next.course)
 	s.tallies, s.found.Examples = s.fields.newTallies(), []plan.Mishap{}
 	// The three share a goroutine, so one pace must cover them all.
@@ -112,7 +112,7 @@ func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 			return err
 		}
 		s.restAt -= a.fuel
-		if moved[i], err = s.movement(&version.counter, s.totals, version.changes); err != nil {
+		if moved[i], err = s.movement(&version.counter, version.changes); err != nil {
 			return err
 		}
 		events[i] = s.appendEmitted(nil, version.events, version.Active().Description)
