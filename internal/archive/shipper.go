@@ -37,6 +37,7 @@ type shipper struct {
 	tail     *segment  // the last in the store, or nil if that must be looked up
 	tailAt   time.Time // when it saw that there
 	lostTail *segment  // the tail, if the store no longer had it
+	adopted  bool      // what it found in the store is durable. One that has been away may come back as a fresh copy
 	draft    *segment  // the next, or nil
 	bytes    int       // of its batches
 	drained  bool      // it ends with the last batch that its source had released
@@ -136,7 +137,14 @@ func (s *shipper) findTail(ctx context.Context) error {
 		}
 		s.update(func() { s.archive = archive })
 	} else if err := archive.stillThere(ctx); err != nil {
+		s.adopted = false
 		return err
+	}
+	if !s.adopted {
+		if err := s.Store.Adopt(); err != nil {
+			return err
+		}
+		s.adopted = true
 	}
 	snapshots, _, err := archive.snapshots(ctx)
 	if err != nil {
@@ -184,7 +192,7 @@ func (s *shipper) hasTail(ctx context.Context) (there bool, err error) {
 	defer cancel()
 	defer s.watchStore()()
 	if there, err = s.Store.Has(ctx, s.tail.name()); err == nil && !there {
-		s.tail, s.lostTail = nil, s.tail
+		s.tail, s.lostTail, s.adopted = nil, s.tail, false
 	}
 	return there, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
 	"example.com/rulebook/internal/words"
@@ -68,12 +69,7 @@ func writeModule(path string, module []byte) error {
 	if exists(path) && !replaceable(path) {
 		return fmt.Errorf("%s exists, and is no module, so it was left as it is: choose another name with -o", path)
 	}
-	return writeWhole(path, func(f *os.File) error {
-		if _, err := f.Write(module); err != nil {
-			return err
-		}
-		return f.Chmod(0o644)
-	})
+	return durable.OS.WriteFile(path, module, 0o644)
 }
 
 // replaceable reports whether a file is a module, or empty.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/archive"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/export"
 	"example.com/rulebook/internal/node/storage"
 )
@@ -48,7 +49,7 @@ func (c *exportCommand) Run(ctx context.Context, out *output) error {
 		instant = c.UntilTime.UnixNano()
 	}
 	err := c.withState(ctx, out, func(state io.Reader) error {
-		return writeWhole(c.File, func(f *os.File) (err error) {
+		return durable.OS.Create(c.File, 0o600, func(f *os.File) (err error) {
 			if report.Summary, err = export.Write(ctx, f, state, instant, export.CompressionOf(c.File)); err == nil {
 				report.Size, err = f.Seek(0, io.SeekCurrent)
 			}

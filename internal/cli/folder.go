@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,11 +13,12 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/durable"
 )
 
 const (
-	// unfinished names a draft: a folder inside the cluster's, or a file beside the real one.
-	unfinished = ".unfinished"
+	// unfinished is the folder inside the cluster's in which that is put together.
+	unfinished = durable.Unfinished
 	// lockWithin gives the replicas of a killed dev time to notice, and end.
 	lockWithin = 3 * time.Second
 )
@@ -30,7 +32,7 @@ type folder struct {
 
 func openFolder(path string) (*folder, error) {
 	f := &folder{path: path, made: !exists(path)}
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := cmp.Or(durable.OS.MakeFolder(path), durable.OS.AdoptFiles(path)); err != nil {
 		return nil, err
 	}
 	var err error
@@ -86,11 +88,14 @@ func isOccupied(path string) (bool, error) {
 // the folder. It replaces nothing, and a failure leaves the folder as it was.
 func (f *folder) fill(ctx context.Context, write func(draft string) error) error {
 	draft := f.join(unfinished)
-	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(draft), durable.OS.MakeFolder(draft)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(draft)
 	if err := write(draft); err != nil {
+		return err
+	}
+	if err := durable.OS.Adopt(draft); err != nil {
 		return err
 	}
 	if ctx.Err() != nil {
@@ -112,7 +117,7 @@ func (f *folder) fill(ctx context.Context, write func(draft string) error) error
 		}
 	}
 	for _, name := range append(names, last...) {
-		if err := errors.Join(os.Rename(filepath.Join(draft, name), f.join(name)), f.lock.Sync()); err != nil {
+		if err := durable.OS.Rename(filepath.Join(draft, name), f.join(name)); err != nil {
 			return err
 		}
 	}
@@ -122,22 +127,4 @@ func (f *folder) fill(ctx context.Context, write func(draft string) error) error
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return err == nil
-}
-
-// writeWhole lets write fill a draft, which gets its name only if write succeeds.
-func writeWhole(path string, write func(*os.File) error) error {
-	parent, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer parent.Close()
-	draft, err := os.CreateTemp(parent.Name(), filepath.Base(path)+unfinished+"-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(draft.Name(), path), parent.Sync())
 }

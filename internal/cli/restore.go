@@ -12,6 +12,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/words"
 )
@@ -82,7 +83,7 @@ func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f 
 		out.say("Warning: an upgrade to %s is scheduled for %s, and takes effect at once if that has passed.", words.Title(s.Name, s.Label), api.Time(s.At).Format(time.RFC3339))
 	}
 	text, _ := json.Marshal(point) // plain data cannot fail
-	if err := cluster.WriteFile(filepath.Join(dir, cluster.RestoredFile), append(text, '\n'), 0o644); err != nil {
+	if err := durable.OS.WriteFile(filepath.Join(dir, cluster.RestoredFile), append(text, '\n'), 0o644); err != nil {
 		return point, err
 	}
 	return point, node.RestoreDisks(dir, f, replay, stateOn)

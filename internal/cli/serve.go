@@ -16,12 +16,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/size"
 )
@@ -71,9 +69,8 @@ func (c *serveCommand) Run(ctx context.Context, out *output) error {
 		}
 	}
 	data := cmp.Or(c.Data, filepath.Join(c.Dir, cluster.DataFolder))
-	// A replica must start on a full disk too, where a sync may fail.
-	if err := errors.Join(storage.SyncCopy(vfs.Default, c.Dir), storage.SyncCopy(vfs.Default, data)); err != nil {
-		out.logger().Warn("could not sync this replica's folder, so a power cut may lose files that were just copied there", "error", err)
+	if err := durable.OS.AdoptFiles(c.Dir); err != nil {
+		return err
 	}
 	return serve(ctx, c.Listen, c.Monitor, node.Config{
 		File: credentials.File, Self: self, Credentials: credentials,
@@ -90,6 +87,9 @@ func (o *output) logger() *slog.Logger {
 
 // serve runs a replica until ctx ends. It listens on host, and at monitor, unless they are empty.
 func serve(ctx context.Context, host, monitor string, config node.Config) error {
+	if err := durable.OS.Adopt(config.Data); err != nil {
+		return err
+	}
 	// The state lies outside the heap, so a roomy one costs little memory, and
 	// spares commands most collections.
 	if os.Getenv("GOGC") == "" {

@@ -15,6 +15,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/node"
 )
 
@@ -103,7 +104,7 @@ func (s *supervisor) runReplica(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(s.dir.join(name), 0o700); err != nil {
+	if err := durable.OS.MakeFolder(s.dir.join(name)); err != nil {
 		return err
 	}
 	log, err := os.OpenFile(s.dir.join(name, logName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

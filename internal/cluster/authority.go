@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/text"
 )
 
@@ -56,6 +57,9 @@ func LoadAuthority(folder string) (*Authority, error) {
 	pair, err := text.ReadKeyPair(filepath.Join(signer, AuthorityFile), filepath.Join(signer, KeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s does not hold a cluster's authority: %w", folder, err)
+	}
+	if err := durable.OS.Adopt(folder); err != nil { // before anything is signed that would outlast it
+		return nil, err
 	}
 	a := &Authority{cert: pair.Leaf, key: pair.PrivateKey}
 	if step != Retire {
@@ -145,10 +149,10 @@ func writePair(folder, certName string, cert *x509.Certificate, key any) error {
 	if err != nil {
 		return err
 	}
-	if err := makeFolder(folder); err != nil {
+	if err := durable.OS.MakeFolder(folder); err != nil {
 		return err
 	}
-	if err := WriteFile(filepath.Join(folder, KeyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {
+	if err := durable.OS.WriteFile(filepath.Join(folder, KeyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {
 		return err
 	}
 	return writeCertificates(filepath.Join(folder, certName), cert)
@@ -159,5 +163,5 @@ func writeCertificates(path string, certs ...*x509.Certificate) error {
 	for _, cert := range certs {
 		data = append(data, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})...)
 	}
-	return WriteFile(path, data, 0o644)
+	return durable.OS.WriteFile(path, data, 0o644)
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/text"
 )
 
@@ -83,7 +84,7 @@ func newCredentials(f File, authorities []*x509.Certificate, pair tls.Certificat
 
 // Save writes a credentials folder. LoadCredentials, in any process, sees all of its old files or all of the new.
 func (c *Credentials) Save(folder string) error {
-	if err := makeFolder(folder); err != nil {
+	if err := durable.OS.MakeFolder(folder); err != nil {
 		return err
 	}
 	defer lockFolder(folder, true)()

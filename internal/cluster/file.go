@@ -22,6 +22,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/text"
 )
 
@@ -98,7 +99,7 @@ func (f File) saveAs(path string, contents any) error {
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, append(data, '\n'), 0o644)
+	return durable.OS.WriteFile(path, append(data, '\n'), 0o644)
 }
 
 // Number returns the voter number of the named replica, or 0.

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"example.com/rulebook/internal/durable"
 )
 
 // issuedFile, in the authority's folder, has a line for each name that NoteIssued was given.
@@ -16,12 +18,12 @@ const issuedFile = "issued"
 
 // NoteIssued records in a cluster's folder that a name has credentials, wherever those are kept.
 func NoteIssued(dir, name string) error {
-	f, err := os.OpenFile(filepath.Join(dir, AuthorityFolder, issuedFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	f, err := durable.Append(filepath.Join(dir, AuthorityFolder, issuedFile))
 	if err != nil {
 		return err
 	}
 	_, err = fmt.Fprintln(f, name)
-	return errors.Join(err, f.Sync(), f.Close())
+	return errors.Join(err, durable.Sync(f), f.Close())
 }
 
 // WasIssued reports whether the folder of the cluster with an id has noted a name, or holds its credentials.

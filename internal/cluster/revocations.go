@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"example.com/rulebook/internal/durable"
 )
 
 // Revocations is one replica's copy of the revoked names, and the connections that it
@@ -154,7 +156,7 @@ func (r *Revocations) Save(path string) error {
 	names := slices.Sorted(maps.Keys(r.revoked))
 	r.mu.RUnlock()
 	lines := strings.Join(names, "\n") + "\n"
-	if err := WriteFile(path, []byte(checksum(lines)+"\n"+lines), 0o600); err != nil {
+	if err := durable.OS.WriteFile(path, []byte(checksum(lines)+"\n"+lines), 0o600); err != nil {
 		return err
 	}
 	r.mu.Lock()

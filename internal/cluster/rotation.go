@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/text"
 )
 
@@ -105,13 +106,13 @@ func advance(folder, clusterID string, step Step) error {
 		}
 		return errors.Join(os.RemoveAll(next), successor.Save(next))
 	case step == Switch:
-		return WriteFile(filepath.Join(next, signsMark), nil, 0o600)
+		return durable.OS.WriteFile(filepath.Join(next, signsMark), nil, 0o600)
 	}
 	if err := current.Save(folder); err != nil {
 		return err
 	}
 	// The certificate goes first, since that alone ends the rotation.
-	return errors.Join(os.Remove(filepath.Join(next, AuthorityFile)), os.RemoveAll(next), syncFolder(folder))
+	return errors.Join(durable.OS.Remove(filepath.Join(next, AuthorityFile)), durable.OS.Remove(next))
 }
 
 // holder is a credentials folder.

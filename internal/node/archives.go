@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/replica"
 )
 
@@ -83,7 +83,7 @@ func (n *Node) saveArchives() {
 
 func (f *archiveFile) save(known []replica.ArchiveReport) error {
 	text, _ := json.Marshal(known) // plain data cannot fail
-	if err := cluster.WriteFile(f.path, text, 0o600); err != nil {
+	if err := durable.OS.WriteFile(f.path, text, 0o600); err != nil {
 		return err
 	}
 	f.count, f.savedAt = len(known), time.Now()

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/release"
@@ -18,13 +19,11 @@ import (
 
 // writeFirstState writes the file that an operator later sends to each voter's Bootstrap.
 func writeFirstState(dir string, meta consensus.SnapshotMeta, m *machine.Machine) error {
-	file, err := os.OpenFile(filepath.Join(dir, cluster.FirstStateFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
 	view := m.Snapshot()
 	defer view.Close()
-	return errors.Join(storage.WriteSnapshotFile(file, meta, view), file.Sync(), file.Close())
+	return durable.OS.Create(filepath.Join(dir, cluster.FirstStateFile), 0o600, func(file *os.File) error {
+		return storage.WriteSnapshotFile(file, meta, view)
+	})
 }
 
 // Bootstrap reads and checks the cluster's first state, if it is meant for this volume. After restart, Close puts it on the disk.

@@ -18,6 +18,7 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/node/storage"
@@ -121,7 +122,7 @@ func (d *disk) NotedTime() int64 {
 }
 
 func (d *disk) writeFile(path string, data []byte) error {
-	return d.Await(func() error { return cluster.WriteFile(path, data, 0o600) })
+	return d.Await(func() error { return durable.OS.WriteFile(path, data, 0o600) })
 }
 
 func (d *disk) Save(writes []consensus.Write) error {

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/durable"
 )
 
 const (
@@ -38,7 +38,7 @@ func (n *Node) keepSightings(ctx context.Context, folder string) {
 		}
 		if seen := n.book.Observers.All(); !maps.Equal(seen, saved) {
 			text, _ := json.Marshal(seen) // plain data cannot fail
-			if err := cluster.WriteFile(path, text, 0o644); err != nil {
+			if err := durable.OS.WriteFile(path, text, 0o644); err != nil {
 				n.log.Error("cannot save where observers were seen, so after a restart that must be learned again from the others", "error", err)
 			} else {
 				saved = seen

@@ -10,4 +10,5 @@ Our simulated power cuts lose only what the replica itself has left unsynced, so
 
 **Fix.** `serve` first syncs the files of its folder and of its data, and the folders that name them. If that fails it warns and starts, since a replica must start on a full disk.
 
-**Test.** `TestACopiedFolderOutlastsAPowerCutOnceItIsSynced` covers the syncing. That `serve` calls it is shown only by [a run on separate machines](../three-questions-for-many-machines.md#faults).
+**Test.** At first only the syncing had one, and that `serve` calls it was shown by [a run on separate machines](../three-questions-for-many-machines.md#faults).
+[A later fix](moved-archive-is-lost-in-a-power-cut.md) covers the whole kind, with `TestAPowerCutAfterACommandTakesNoneOfItsFiles`.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -13,11 +14,13 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"example.com/rulebook/internal/durable"
 )
 
 const (
 	// Objects are written in this folder, and then linked into place.
-	drafts = ".unfinished"
+	drafts = durable.Unfinished
 	// A draft that has not grown for this long was left by a writer that died.
 	abandonedAfter = time.Minute
 	// A large object is synced in steps, so that a small one's sync never finds gigabytes ahead of it.
@@ -40,7 +43,7 @@ func (f folder) String() string { return string(f) }
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
 func (f folder) Create(ctx context.Context, name string, data []byte) error {
-	return f.write(ctx, name, bytes.NewReader(data), os.Link) // which, unlike a rename, replaces nothing
+	return f.write(ctx, name, bytes.NewReader(data), durable.OS.Link) // which, unlike a rename, replaces nothing
 }
 
 func (f folder) Upload(ctx context.Context, name string, content io.Reader) error {
@@ -50,74 +53,49 @@ func (f folder) Upload(ctx context.Context, name string, content io.Reader) erro
 			os.Remove(filepath.Join(f.path(drafts), entry.Name()))
 		}
 	}
-	return f.write(ctx, name, content, os.Rename)
+	return f.write(ctx, name, content, durable.OS.Rename)
 }
 
 func (f folder) write(ctx context.Context, name string, content io.Reader, publish func(draft, path string) error) error {
 	path := f.path(name)
 	// Only an object at the top begins a store, so one that has been moved or unmounted is not begun again in its place.
-	within := string(f)
+	root := string(f)
 	if !strings.Contains(name, "/") {
-		within = ""
+		root = ""
 	}
-	if err := cmp.Or(makeFolders(f.path(drafts), within), makeFolders(filepath.Dir(path), within)); err != nil {
+	if err := cmp.Or(durable.OS.MakeFolderIn(root, f.path(drafts)), durable.OS.MakeFolderIn(root, filepath.Dir(path))); err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(f.path(drafts), "")
+	draft := filepath.Join(f.path(drafts), rand.Text())
+	err := durable.OS.Draft(draft, 0o600, func(file *os.File) error {
+		for {
+			n, err := io.Copy(file, io.LimitReader(content, syncBytes))
+			if err = errors.Join(err, context.Cause(ctx)); err != nil || n < syncBytes {
+				return err
+			}
+			if err := durable.Sync(file); err != nil {
+				return err
+			}
+		}
+	})
 	if err != nil {
 		return err
 	}
-	defer os.Remove(draft.Name())
-	for n := int64(syncBytes); n == syncBytes && err == nil; {
-		n, err = io.Copy(draft, io.LimitReader(content, syncBytes))
-		err = errors.Join(err, draft.Sync(), context.Cause(ctx))
-	}
-	if err := errors.Join(err, draft.Close()); err != nil {
-		return err
-	}
-	// The folder is synced even if another writer was first, since the caller will rely on that one's object.
-	published := publish(draft.Name(), path)
-	if err := syncFolder(filepath.Dir(path)); err != nil {
-		return err
-	}
-	return published
+	defer os.Remove(draft)
+	return publish(draft, path)
 }
 
 func (f folder) Move(_ context.Context, from, to string) error {
-	dir := filepath.Dir(f.path(to))
 	if _, err := os.Stat(f.path(from)); err != nil {
 		return err // before any folder is made on an empty mount point
 	}
-	if err := makeFolders(dir, string(f)); err != nil {
+	if err := durable.OS.MakeFolderIn(string(f), filepath.Dir(f.path(to))); err != nil {
 		return err
 	}
-	if err := os.Rename(f.path(from), f.path(to)); err != nil {
-		return err
-	}
-	return syncFolder(dir)
+	return durable.OS.Rename(f.path(from), f.path(to))
 }
 
-// makeFolders is a durable os.MkdirAll, which never makes the folder within.
-func makeFolders(path, within string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == within {
-		return err
-	}
-	if err := makeFolders(filepath.Dir(path), within); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return syncFolder(filepath.Dir(path))
-}
-
-func syncFolder(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (f folder) Adopt() error { return durable.OS.Adopt(string(f)) }
 
 func (f folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(f.path(name))

@@ -98,6 +98,9 @@ func (b *bucket) explainHead(ctx context.Context, name string, err error) error 
 	return err
 }
 
+// Adopt has nothing to do, since S3 shows no object before it is durable.
+func (*bucket) Adopt() error { return nil }
+
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 	// The library drops the condition from an upload in parts.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}

@@ -16,6 +16,8 @@ import (
 // Store holds objects by name. A name's parts are separated by slashes.
 // The first object must have none. Errors wrap fs.ErrNotExist and fs.ErrExist where those apply.
 type Store interface {
+	// Adopt makes durable the objects that something else has put there, such as a copy of the folder.
+	Adopt() error
 	// Create adds a small object, unless there is one of that name. Of several that try at once, one succeeds.
 	Create(ctx context.Context, name string, data []byte) error
 	// Upload adds an object of any size. It may replace one of the same name.

@@ -10,6 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"example.com/rulebook/internal/durable"
+	"example.com/rulebook/internal/durable/pebblefs"
 )
 
 // folder is one directory. Its methods that change it return only once the
@@ -31,22 +34,9 @@ func (f folder) has(name string) (bool, error) {
 	return err == nil, err
 }
 
-func (f folder) make() error {
-	if _, err := f.fs.Stat(f.path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := folder{f.fs, f.fs.PathDir(f.path)}
-	if parent.path == f.path {
-		return nil
-	}
-	if err := parent.make(); err != nil {
-		return err
-	}
-	if err := f.fs.MkdirAll(f.path, 0o700); err != nil {
-		return err
-	}
-	return parent.sync()
-}
+func (f folder) disk() durable.Disk[vfs.File] { return pebblefs.Disk(f.fs) }
+func (f folder) make() error                  { return f.disk().MakeFolder(f.path) }
+func (f folder) sync() error                  { return f.disk().SyncFolder(f.path) }
 
 // lock makes the folder, and keeps every other process out of it.
 func (f folder) lock() (io.Closer, error) {
@@ -58,14 +48,6 @@ func (f folder) lock() (io.Closer, error) {
 		return nil, fmt.Errorf("cannot lock %s, so another replica may be using it: %w", f.path, err)
 	}
 	return lock, nil
-}
-
-func (f folder) sync() error {
-	dir, err := f.fs.OpenDir(f.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // create opens an empty file, whose name is not yet durable.
@@ -109,13 +91,7 @@ func sealLine(line []byte) []byte { return fmt.Appendf(nil, "%s\n%016x\n", line,
 // write replaces a small file atomically.
 func (f folder) write(name string, data []byte) error {
 	draft := "draft." + name
-	file, err := f.create(draft)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(bytes.Clone(data)) // a vfs.File may change what it is given
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		f.remove(draft)
+	if err := f.disk().Draft(f.file(draft), 0o600, durable.Bytes[vfs.File](data)); err != nil {
 		return err
 	}
 	return f.rename(draft, name)
@@ -125,10 +101,7 @@ func (f folder) write(name string, data []byte) error {
 func (f folder) remove(name string) { f.fs.Remove(f.file(name)) }
 
 func (f folder) rename(from, to string) error {
-	if err := f.fs.Rename(f.file(from), f.file(to)); err != nil {
-		return err
-	}
-	return f.sync()
+	return f.disk().Rename(f.file(from), f.file(to))
 }
 
 // moveTo moves a file or folder to another folder, over whatever was there.
@@ -139,8 +112,5 @@ func (f folder) moveTo(name string, to folder, as string) error {
 	if err := f.fs.RemoveAll(to.file(as)); err != nil {
 		return err
 	}
-	if err := f.fs.Rename(f.file(name), to.file(as)); err != nil {
-		return err
-	}
-	return errors.Join(to.sync(), f.sync())
+	return f.disk().Rename(f.file(name), to.file(as))
 }

@@ -17,7 +17,7 @@ var layers = []string{
 	"internal/machine/crew", "internal/machine/pages", "internal/machine/entry", "internal/machine/table", "internal/machine/kept", "internal/machine",
 	"internal/rehearsal/past", "internal/rehearsal",
 	"internal/text", "internal/build", "internal/proof/cache", "sdk/sdktest", ".",
-	"internal/cluster", "internal/decimal", "internal/size", "internal/socket", "internal/stall",
+	"internal/durable", "internal/cluster", "internal/decimal", "internal/size", "internal/socket", "internal/stall",
 	"internal/replica/consensus", "internal/replica/attest", "internal/replica/tree",
 	"internal/replica/loop", "internal/replica/wire", "internal/replica/govern", "internal/replica/members", "internal/replica/order",
 	"internal/replica/recent", "internal/replica/apply", "internal/replica/upgrade", "internal/replica/state", "internal/replica",
@@ -60,7 +60,7 @@ var rules = map[string]rule{
 	"it is all Go":                   allGo,
 	"imports point down":             importsPointDown,
 	"the core has no world":          coreHasNoWorld,
-	"records are synced":             recordsAreSynced,
+	"files are durable":              filesAreDurable,
 	"rulebook knows no rules":        rulebookKnowsNoRules,
 	"the client is light":            clientIsLight,
 	"the model stands alone":         standsAlone("examples/lanterna/model"),
@@ -96,7 +96,9 @@ func TestRulesCatchPlantedFaults(t *testing.T) {
 		{"the core has no world", "internal/machine", `func f() { go f() }`},
 		{"the core has no world", "internal/replica/consensus", `func f() { go f() }`},
 		{"the core has no world", "internal/machine/pages", `import "golang.org/x/sys/unix"; var _ = unix.Open`},
-		{"records are synced", "internal/node", `import "os"; var _ = os.WriteFile`},
+		{"files are durable", "internal/node", `import "os"; var _ = os.WriteFile`},
+		{"files are durable", "internal/cli", `import "os"; var _ = os.Rename`},
+		{"files are durable", "internal/archive/store", `import "os"; var _ = os.O_CREATE`},
 		{"rulebook knows no rules", "cmd/rulebook", `import "example.com/rulebook/examples/lanterna/model"`},
 		{"the client is light", "client", `import "example.com/rulebook/internal/machine"`},
 		{"the client is light", "client", `import "go.etcd.io/raft/v3"`},
@@ -200,7 +202,7 @@ func rulebookKnowsNoRules(files []file) (faults []string) {
 
 // clientIsLight keeps the replica, and all that it needs, out of a caller's binary.
 func clientIsLight(files []file) (faults []string) {
-	allowed := []string{"api", "internal/framed", "internal/schema", "internal/cluster", "internal/text", "internal/words", "google.golang.org", "golang.org/x/sync", "golang.org/x/text"}
+	allowed := []string{"api", "internal/framed", "internal/schema", "internal/cluster", "internal/durable", "internal/text", "internal/words", "google.golang.org", "golang.org/x/sync", "golang.org/x/sys", "golang.org/x/text"}
 	reached := reach(files, "client")
 	for _, f := range files {
 		for _, pkg := range f.imports {
@@ -248,12 +250,26 @@ func rulesIgnoreModel(files []file) (faults []string) {
 	return faults
 }
 
-// recordsAreSynced keeps what a replica or a restore writes down from vanishing in a power cut.
-func recordsAreSynced(files []file) (faults []string) {
+// filesAreDurable keeps what Rulebook writes down from vanishing in a power cut.
+func filesAreDurable(files []file) (faults []string) {
+	raw := []string{"os.WriteFile", "os.Create", "os.CreateTemp", "os.O_CREATE", "os.Mkdir", "os.MkdirAll", "os.Rename", "os.Link", "os.Symlink", "os.CopyFS"}
+	exempt := []string{
+		"internal/durable", "internal/proof", "internal/node/hooks_faults.go",
+		"internal/build",             // temporary files
+		"internal/node/bootstrap.go", // a spool with no name
+		"internal/node/feed.go",      // a cache, which is checked when it is read
+		"internal/node/witness",      // which must not outlast the power
+		"internal/cli/supervisor.go", // the logs of dev's replicas
+		"internal/cli/project",       // a draft, which is synced as a whole
+	}
 	for _, f := range files {
-		keepsRecords := within(f.pkg, "internal/node") && !strings.HasSuffix(f.path, "_faults.go") || f.path == "internal/cli/restore.go"
-		if keepsRecords && slices.Contains(f.uses, "os.WriteFile") {
-			faults = append(faults, f.path+" uses os.WriteFile, which does not sync: use cluster.WriteFile")
+		if !within(f.pkg, "internal", "client", "cmd/rulebook") || within(f.path, exempt...) {
+			continue
+		}
+		for _, use := range f.uses {
+			if slices.Contains(raw, use) {
+				faults = append(faults, fmt.Sprintf("%s uses %s, which does not sync: use internal/durable", f.path, use))
+			}
 		}
 	}
 	return faults

@@ -1,0 +1,3 @@
+package durable_test
+
+import _ "example.com/rulebook/internal/proof/cache"
