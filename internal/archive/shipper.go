@@ -141,7 +141,7 @@ func (s *shipper) findTail(ctx context.Context) error {
 		return err
 	}
 	if !s.adopted {
-		if err := s.Store.Adopt(); err != nil {
+		if err := archive.store.Adopt(); err != nil {
 			return err
 		}
 		s.adopted = true
