@@ -40,6 +40,11 @@ type UpgradeOptions struct {
 	// KeepOld keeps each row as it was before its conversion, so that a later one can mend a wrong rewrite. It is off because that about
 	// doubles the state, until the rows are dropped. Set it whenever there is room. See journal/steps-from-outside.md.
 	KeepOld bool
+	// KeepIfRoom has Rehearse set its plan's KeepOld if the rewrite may replace a value, and the old rows fit with ease. It is off because
+	// the caller must then pass that on to Upgrade. Set it if you do. See journal/keeping-old-rows-by-default.md.
+	KeepIfRoom bool
+	// Discard names the fields whose values a rewrite may destroy for good. Rehearse blocks one that would destroy any other.
+	Discard []string
 	// Rehearsal is kept with the version, to say what came of rehearsing it.
 	Rehearsal string
 	// Probation replaces the usual terms, by which 100 of the first 10,000 calls may fail.

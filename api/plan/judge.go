@@ -32,6 +32,7 @@ func Judge(accounts []*Plan) *Plan {
 		p.Commands.Load = min(p.Commands.Load, a.Commands.Load)
 		p.Records.MigrationSeconds = min(p.Records.MigrationSeconds, a.Records.MigrationSeconds)
 		p.Records.Quota.Overfills = cmp.Or(p.Records.Quota.Overfills, a.Records.Quota.Overfills)
+		p.Records.RoomToKeep = p.Records.RoomToKeep && a.Records.RoomToKeep
 		p.Commands.Forgotten = p.Commands.Forgotten || a.Commands.Forgotten
 		p.Commands.Swamped = p.Commands.Swamped || a.Commands.Swamped
 	}
@@ -177,7 +178,7 @@ func (p *Plan) judgeGrowth() {
 	}
 }
 
-// judgeFields only warns, since a conversion may well mean to clear what has expired.
+// judgeFields only warns, since a conversion may well mean to clear what has expired. Guard decides whether the values may go.
 func (p *Plan) judgeFields() {
 	r := &p.Records
 	moved := slices.ContainsFunc(r.Fields, func(f Field) bool { return f.Kind == Added && f.Changed > 0 })

@@ -21,6 +21,8 @@ type Plan struct {
 	Next    Rules `json:"next"`
 	Repair  bool  `json:"repair"`
 	KeepOld bool  `json:"keep_old,omitempty"`
+	// KeptByDefault says that Guard has set KeepOld.
+	KeptByDefault bool `json:"kept_by_default,omitempty"`
 	// Waits is set if the activation would have to wait for the running migration.
 	Waits bool `json:"waits"`
 	// Stops names the running job, if this is a repair that lacks it.
@@ -104,6 +106,10 @@ type Records struct {
 	Quota            Quota   `json:"quota,omitzero"` // if they are converted
 	// KeptBytes is the part of Quota.After that the old rows take, if they are kept.
 	KeptBytes int64 `json:"kept_bytes,omitempty"`
+	// RoomToKeep says that the old rows could be kept, and would leave half of every limit free.
+	RoomToKeep bool `json:"room_to_keep,omitempty"`
+	// Tables are those whose layouts change. Release 1.3.0 does not list them.
+	Tables []string `json:"tables,omitempty"`
 	// Events counts those that converting the sample emits, by name.
 	Events map[string]uint64 `json:"events,omitempty"`
 }
@@ -319,6 +325,7 @@ type Block struct {
 const (
 	TotalChanged   = "total_changed"
 	RecordsStuck   = "records_stuck"
+	FieldLost      = "field_lost"
 	TimerFails     = "timer_fails"
 	Disagreement   = "disagreement"
 	TooSlow        = "too_slow"

@@ -12,6 +12,10 @@ import (
 // keeping says what --keep-old costs.
 func (w planWriter) keeping(p *plan.Plan) {
 	q := p.Records.Quota
+	if p.KeptByDefault {
+		w.line("Keeping", "the old rows about double the converted tables, until `rulebook tables drop`. --no-keep-old does without them")
+		return
+	}
 	if !p.KeepOld || q.Limit == 0 {
 		return
 	}

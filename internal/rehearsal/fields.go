@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	mostFields    = 100 // in a plan
-	fieldExamples = 2
-	valueBytes    = 200 // of a value in an example
+	mostFields     = 100  // in a plan
+	mostLostFields = 2000 // since each must be named, those that lose values are listed beyond that, without examples
+	fieldExamples  = 2
+	valueBytes     = 200 // of a value in an example
 	// Comparing counts as this much fuel a byte, so that its time is not taken for the conversion's.
 	comparingFuel = 10
 )
@@ -215,7 +216,7 @@ func excerpt(value []byte, start int) string {
 	return text
 }
 
-// report lists the fields that differ, those that are emptied first. It leaves out any beyond mostFields, and counts them.
+// report lists the fields that differ, those that are emptied first. It counts those that it leaves out of a long list.
 func (c *comparer) report(tallies []fieldTally) (fields []plan.Field, more int) {
 	fields = []plan.Field{}
 	for i, t := range tallies {
@@ -233,6 +234,12 @@ func (c *comparer) report(tallies []fieldTally) (fields []plan.Field, more int) 
 		fields = append(fields, f)
 	}
 	slices.SortStableFunc(fields, func(a, b plan.Field) int { return cmp.Compare(b.Emptied, a.Emptied) })
-	shown := min(len(fields), mostFields)
-	return fields[:shown], len(fields) - shown
+	for i := len(fields) - 1; i >= mostFields; i-- {
+		if !fields[i].LosesValues() || i >= mostLostFields {
+			fields, more = slices.Delete(fields, i, i+1), more+1
+		} else {
+			fields[i].Examples = []plan.Change{}
+		}
+	}
+	return fields, more
 }

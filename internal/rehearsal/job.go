@@ -44,15 +44,14 @@ func newJob(p *Participant, r Request) (j *job, err error) {
 			return nil, err
 		}
 	}
-	if err := j.checkCommand(); err != nil {
+	if err := j.check(j.command); err != nil {
 		return nil, err
 	}
 	return j, j.loadPrograms()
 }
 
-// checkCommand fails if the cluster would refuse the command, for longer than the running pass takes.
-func (j *job) checkCommand() error {
-	command := j.command
+// check fails if the cluster would refuse a command, for longer than the running pass takes.
+func (j *job) check(command machine.Command) error {
 	if j.request.Scheduled {
 		command.At = math.MaxInt64
 	}
@@ -133,9 +132,12 @@ func (j *job) perform() (*plan.Plan, error) {
 	if err := j.replay(); err != nil {
 		return nil, err
 	}
-	if _, err := j.scan(); err != nil {
+	couldKeep := j.couldKeep()
+	sum, err := j.scan()
+	if err != nil {
 		return nil, err
 	}
+	p.Records.RoomToKeep = p.Records.Converts && couldKeep && j.roomToKeep(sum)
 	p.Replicas = []plan.Replica{{Name: j.host.Name, Digest: j.digest.Sum128().Bytes(), WritesDigest: j.writesDigest()}}
 	if j.interpreted != nil {
 		p.Replicas[0].Interpreted = &j.checked

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"example.com/rulebook/api/plan"
-	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/schema"
 )
@@ -159,7 +158,9 @@ func (j *job) try(ctx context.Context, work <-chan *chunk) {
 		k.tally, k.err = j.newTally(k.number < forecastChunks), context.Cause(ctx)
 		k.took = processorTime(func() {
 			for i := 0; i < len(k.records) && k.err == nil; i++ {
+				bytes := k.bytesBefore + k.bytesAfter
 				k.err = t.try(k.records[i], &k.tally)
+				k.largest = max(k.largest, int(k.bytesBefore+k.bytesAfter-bytes), 2*len(k.records[i].Value))
 			}
 		})
 		close(k.done)
@@ -195,6 +196,11 @@ func (j *job) report(sum *tally) {
 	}
 	_, found.DroppedTotals = j.totalsOf(j.before)
 	found.Events, j.plan.Lacks = sum.events, j.lacks(sum)
+	if g := j.supposed.Migration; found.Converts && g != nil {
+		for _, id := range g.Tables {
+			found.Tables = append(found.Tables, j.supposed.Tables[id].Name)
+		}
+	}
 	if sum.forecast != nil {
 		j.plan.Timers = sum.forecast.report(j.outcomes)
 	}
@@ -205,17 +211,6 @@ func (j *job) report(sum *tally) {
 		spare := max(plan.MostLoad-j.plan.Commands.Load, 0)
 		found.MigrationSeconds = float64(found.Total) / max(spare/each, slowestSweep)
 	}
-}
-
-// room says how the records would fit, once they had grown by so many bytes.
-func (j *job) room(growth int64) plan.Quota {
-	quotas := j.scene.Usage.Quotas(&j.catalog.Limits)
-	q := plan.Quota{Limit: quotas[0].Limit, Ceiling: j.catalog.Ceiling.NewRecords, Before: quotas[0].Used, After: quotas[0].Used + growth}
-	quotas[0].Used = q.After
-	if _, full := (status.Machine{Memory: j.host.Memory}).Shortage(quotas); full {
-		q.Overfills = j.host.Name
-	}
-	return q
 }
 
 // lacks lists what the next rules do not declare, if the active ones do or the sample has it.

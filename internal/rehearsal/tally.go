@@ -14,6 +14,7 @@ type tally struct {
 	failures                  uint64 // of the next rules, to convert or to count
 	stuckExamples             []plan.Mishap
 	bytesBefore, bytesAfter   uint64
+	largest                   int   // of the entries, with their bytes before and after together
 	growth                    int64 // from how they are stored now, so by a running migration too
 	totals                    []plan.Total
 	fields                    []fieldTally      // if the records are converted
@@ -50,7 +51,7 @@ func (t *tally) add(u *tally) {
 	t.fuel, t.conversionFuel, t.took = t.fuel+u.fuel, t.conversionFuel+u.conversionFuel, t.took+u.took
 	t.failures, t.growth = t.failures+u.failures, t.growth+u.growth
 	t.stuckExamples = addMishaps(t.stuckExamples, u.stuckExamples...)
-	t.keptBytes += u.keptBytes
+	t.keptBytes, t.largest = t.keptBytes+u.keptBytes, max(t.largest, u.largest)
 	addFields(t.fields, u.fields)
 	addCounts(t.rows, u.rows)
 	addCounts(t.timers, u.timers)

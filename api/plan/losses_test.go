@@ -1,0 +1,42 @@
+package plan
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestARewriteKeepsWhatItDestroysOrHasItNamed(t *testing.T) {
+	emptied := func(name string) Field { return Field{Name: name, Kind: Kept, Changed: 1, Emptied: 1} }
+	garbled, added, removed := Field{Name: "region", Kind: Kept, Changed: 1}, Field{Name: "new", Kind: Added, Changed: 1}, Field{Name: "old", Kind: Removed, Changed: 1}
+	usual := Safeguards{KeepIfRoom: true}
+	for name, c := range map[string]struct {
+		field Field
+		room  bool
+		Safeguards
+		want string
+	}{
+		"emptied":                  {emptied("used"), true, usual, "kept"},
+		"garbled":                  {garbled, true, usual, "kept"},
+		"only added":               {added, true, usual, "final"},
+		"only added, but later":    {added, true, Safeguards{KeepIfRoom: true, Scheduled: true}, "kept"},
+		"emptied, with no room":    {emptied("used"), false, usual, "final field_lost"},
+		"removed, with no room":    {removed, false, usual, "final field_lost"},
+		"emptied, and not to keep": {emptied("used"), true, Safeguards{}, "final field_lost"},
+		"named":                    {emptied("used"), false, Safeguards{Discard: []string{"used"}}, "final"},
+		"another one named":        {emptied("used"), false, Safeguards{Discard: []string{"use"}}, "final field_lost"},
+		"of a converted table":     {emptied("sim/account"), true, usual, "kept"},
+		"of a table that stays":    {emptied("wallet/saved"), true, usual, "kept field_lost"},
+		"a row of such a table":    {emptied("table:wallet"), true, usual, "kept field_lost"},
+		"a timer":                  {emptied("timer:renew"), true, usual, "kept field_lost"},
+	} {
+		p := Plan{Records: Records{Converts: true, Total: 9, Sampled: 9, Tables: []string{"record", "sim"}, RoomToKeep: c.room, Fields: []Field{c.field, added}}}
+		p.Guard(c.Safeguards)
+		got := map[bool]string{true: "kept", false: "final"}[p.KeepOld]
+		if p.Outcome == Blocked {
+			got = fmt.Sprint(got, " ", p.Blocks[0].Code)
+		}
+		if got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}

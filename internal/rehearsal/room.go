@@ -1,0 +1,38 @@
+package rehearsal
+
+import (
+	"example.com/rulebook/api/plan"
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/release"
+)
+
+// keptRowBytes bounds what an entry needs to hold one more row, beside the row itself.
+const keptRowBytes = 16
+
+// room says how the records would fit, once they had grown by so many bytes.
+func (j *job) room(growth int64) plan.Quota {
+	quotas := j.scene.Usage.Quotas(&j.catalog.Limits)
+	q := plan.Quota{Limit: quotas[0].Limit, Ceiling: j.catalog.Ceiling.NewRecords, Before: quotas[0].Used, After: quotas[0].Used + growth}
+	quotas[0].Used = q.After
+	if _, full := (status.Machine{Memory: j.host.Memory}).Shortage(quotas); full {
+		q.Overfills = j.host.Name
+	}
+	return q
+}
+
+// couldKeep reports whether the cluster would also take the activation if it kept the old rows. It needs the scene.
+func (j *job) couldKeep() bool {
+	command := j.command
+	command.KeepOld = true
+	return release.Entries.At(j.catalog.Level) && j.check(command) == nil
+}
+
+// roomToKeep reports whether the old rows fit so easily that they can be kept unasked: each key, and all together, could then still double.
+func (j *job) roomToKeep(sum *tally) bool {
+	found := &j.plan.Records
+	now := j.room(0).Before
+	kept := now + keptRowBytes*int64(found.Total)*int64(len(found.Tables))
+	doubled := j.room(2*(max(found.Quota.After, now)+kept) - now)
+	fits := doubled.After <= doubled.Limit && (doubled.Ceiling == 0 || doubled.After <= doubled.Ceiling) && doubled.Overfills == ""
+	return fits && 2*int64(sum.largest) <= j.catalog.Limits.RecordBytes
+}
