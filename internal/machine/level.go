@@ -27,6 +27,9 @@ func (m *Machine) raiseLevel(level int) error {
 		if u.level = level; release.RaiseForgetsRefusals.At(level) {
 			u.staged = slices.DeleteFunc(slices.Clone(u.staged), u.onlyRefused)
 		}
+		if len(u.relays.list) == 0 && release.RaiseClosesRelays.At(level) {
+			u.relays = relays{list: []string{protocol.NoRelays}}
+		}
 		u.setVersions(u.versions, u.modules) // whose encoding depends on the level
 		m.publish(u)
 	}

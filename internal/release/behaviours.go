@@ -106,3 +106,9 @@ const (
 	// DiskCeiling lets the leader hold the state below its quotas, while the disks are short of room.
 	DiskCeiling Behaviour = 4
 )
+
+// Level 5: observers.
+const (
+	// RaiseClosesRelays has a raise of the level turn a list of relays that was never set, and so allows every call, into one that allows none.
+	RaiseClosesRelays Behaviour = 5
+)

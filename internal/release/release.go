@@ -17,6 +17,9 @@ import (
 // Version is this release's number.
 const Version = "1.4.0"
 
+// Previous is the only other release that this one serves beside.
+const Previous = "1.3.0"
+
 // The levels.
 const (
 	// First has voters that are fixed for life.
@@ -31,7 +34,7 @@ const (
 	// LowestRead is the lowest level of a disk, a backup or an archive that this binary opens and replays.
 	LowestRead = 1
 	// LowestServed is the lowest level at which it answers callers, or runs beside another release.
-	LowestServed = 3
+	LowestServed = 4
 	// Highest is the highest level that it knows. A new cluster starts there.
 	Highest = 5
 )

@@ -20,51 +20,35 @@ func (r *Replica) outdated() bool {
 	return c != nil && c.Level < release.LowestServed
 }
 
-// belowServedLevel refuses all but what an operator needs to get a schedule out of the way of the raise.
-// That begins with a ping. No other passes, since a client stays with a replica that answers its pings.
-func (r *Replica) belowServedLevel(command []byte) *Unserved {
+// awaitingRaise refuses every command while the state is outdated. Not even a ping passes, since a client stays with a replica that answers its pings.
+func (r *Replica) awaitingRaise() *Unserved {
 	if !r.outdated() {
 		return nil
 	}
-	switch machine.KindOf(command) {
-	case machine.Ping, machine.Cancel, machine.Resume:
-		if r.Catalog().ScheduleAwaitsMigration() {
-			return nil
-		}
-	}
-	return r.awaitingRaise()
-}
-
-func (r *Replica) awaitingRaise() *Unserved {
-	what := fmt.Sprintf("is at format level %d, and serves once the leader has raised that to %d", r.Catalog().Level, release.LowestServed)
-	if obstacle := r.obstacleToRaise(); obstacle != "" {
-		what += ". " + obstacle
+	what := fmt.Sprintf("is at format level %d, and rulebook %s serves from level %d on. ", r.Catalog().Level, release.Version, release.LowestServed)
+	advice := fmt.Sprintf("with rulebook %s on the replicas, run `rulebook level --raise %d`", release.Previous, release.LowestServed)
+	if earlier := r.earlierReleases(); earlier != nil {
+		what += fmt.Sprintf("It changes nothing while an earlier release runs on %s. Raise the level first: %s", strings.Join(earlier, ", "), advice)
+	} else {
+		what += "A leader of this release raises it. Under an earlier one, raise it yourself: " + advice
 	}
 	return r.unserved(protocol.Joining, what)
 }
 
-// obstacleToRaise says what an operator may have to do before the level can rise, or is empty.
-func (r *Replica) obstacleToRaise() string {
-	var old []string
+// earlierReleases names the members in reach that may be serving at a lower level. A raise would halt them, or take away their way back.
+func (r *Replica) earlierReleases() (names []string) {
 	for member, p := range r.roster.Following() {
-		if !p.Report.Raises {
-			old = append(old, r.roster.Name(member))
+		if p.Report.LowestServed < release.LowestServed {
+			names = append(names, r.roster.Name(member))
 		}
 	}
-	switch {
-	case old != nil:
-		return fmt.Sprintf("That waits while an earlier release runs on %s: upgrade those replicas too, or go back to that release here", strings.Join(old, ", "))
-	case r.Catalog().ScheduleAwaitsMigration():
-		return "That waits while a scheduled upgrade is behind the running migration, and might miss its time. " +
-			"Let the migration end, with `rulebook migration resume` if it is paused, or run `rulebook cancel`"
-	}
-	return ""
+	return names
 }
 
 // raiseOutdated is the leader's part. It waits until it has released a batch of its own term, and so knows the latest state.
 // A raise that is ordered twice changes nothing the second time.
 func (r *voting) raiseOutdated() {
-	if !r.outdated() || !r.raft.Leads() || !r.serving() || r.applier.Shown().Term != r.raft.Term() || r.obstacleToRaise() != "" {
+	if !r.outdated() || !r.raft.Leads() || !r.serving() || r.applier.Shown().Term != r.raft.Term() || r.earlierReleases() != nil {
 		return
 	}
 	able := consensus.Set(0).With(r.Self)

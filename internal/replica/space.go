@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"example.com/rulebook/api/status"
@@ -135,9 +134,6 @@ func (r *Replica) diskAlarm() string {
 	alarm := r.keeper.Space().Alarm()
 	if alarm != "" && r.advice.DisksFull() {
 		return alarm + ". Until then all calls are refused"
-	}
-	if alarm != "" && !release.DiskCeiling.At(r.level) {
-		alarm += fmt.Sprintf(". Below format level %d only a quota refuses records, so lower that with `rulebook quotas`", release.DiskCeiling)
 	}
 	return alarm
 }

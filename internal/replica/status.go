@@ -146,7 +146,7 @@ func (r *Replica) alarms() []string {
 	}
 	if c := r.Catalog(); c != nil {
 		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c))
-		if r.serving() && r.outdated() && r.obstacleToRaise() != "" {
+		if r.serving() && r.outdated() && r.earlierReleases() != nil {
 			alarms = append(alarms, r.awaitingRaise().Message)
 		}
 		if c.RepairNeeded {
@@ -191,6 +191,9 @@ func scheduleAlarm(c *machine.Catalog) string {
 	case s.Replaces != c.Active().Number:
 		return fmt.Sprintf("the scheduled upgrade to %s will be refused, since version %d is no longer active. "+
 			"Run `rulebook cancel`, and schedule it again", words.Title(s.Name, s.Label), s.Replaces)
+	case c.ScheduleAwaitsMigration():
+		return fmt.Sprintf("the scheduled upgrade to %s waits, even past its time, until the running migration has ended. "+
+			"Let that end, with `rulebook migration resume` if it is paused, or run `rulebook cancel`", words.Title(s.Name, s.Label))
 	case c.ScheduleAwaitsVotes():
 		return fmt.Sprintf("the scheduled upgrade to %s waits, even past its time, until a majority is ready for its module. Calls are then refused, though for only %v if those votes may never come. "+
 			"Start any voters that are down, or run `rulebook cancel`", words.Title(s.Name, s.Label), machine.LongestHold)

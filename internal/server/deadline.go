@@ -7,7 +7,6 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
 )
 
 // A copy that is sent before its kept_until never runs again. The receipt outlasts that time by
@@ -52,11 +51,6 @@ func identify(command *machine.Command, c *api.Command) *api.Refusal {
 		return refuse(api.CodeBadRequest, "the idempotency key is empty; give each command a key of its own")
 	}
 	command.ID, command.Deadline, command.Life = machine.ID(c.Id), c.Deadline, int64(c.LifetimeSeconds)*int64(time.Second)
+	command.Grace = command.Life > 0 // Answers leave out that last minute: see machine.Receipt.SendUntil.
 	return nil
-}
-
-// grantGrace has a receipt with a life outlast it. Answers leave out that last minute: see machine.Receipt.SendUntil.
-// The level matters to the few commands that an operator may send before the first raise.
-func grantGrace(command *machine.Command, catalog *machine.Catalog) {
-	command.Grace = command.Life > 0 && catalog != nil && release.ReceiptGrace.At(catalog.Level)
 }

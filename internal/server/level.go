@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -18,7 +19,8 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 	}
 	_, catalog, refusal := s.look(ctx)
 	if refusal == nil && int(r.Level) > catalog.Level {
-		refusal = checkSupport(int(r.Level), s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0).Replicas)
+		replicas := s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0).Replicas
+		refusal = cmp.Or(checkSupport(int(r.Level), replicas), checkRelays(int(r.Level), catalog, replicas))
 	}
 	if refusal != nil {
 		return nil, grpcError(refusal)
@@ -54,14 +56,11 @@ func LacksLevel(name string, own *status.Status, level int) *api.Refusal {
 		name, own.Release, own.Levels, level)
 }
 
-// checkLevel keeps a command out of the log while a replica of an earlier release may be there to halt at it.
-func (s *Server) checkLevel(ctx context.Context, c *machine.Command) *api.Refusal {
-	if !c.NeedsEntries() {
+// checkRelays refuses a raise that would turn away the clients of observers, since only the operator knows what those should pass on.
+func checkRelays(level int, catalog *machine.Catalog, replicas []console.Member) *api.Refusal {
+	feeds := func(r console.Member) bool { return r.Status != nil && r.Status.Role == status.Observer }
+	if len(catalog.Relays) > 0 || !release.RaiseClosesRelays.At(level) || !slices.ContainsFunc(replicas, feeds) {
 		return nil
 	}
-	_, catalog, refusal := s.look(ctx)
-	if refusal != nil || release.Entries.At(catalog.Level) {
-		return refusal
-	}
-	return refuse(protocol.WrongLevel, "jobs, timers and kept rows need format level %d, and the cluster is at level %d. Nothing was changed: raise it with `rulebook level`", release.Entries, catalog.Level)
+	return refuse(protocol.WrongLevel, "the observers may pass on any call, and from format level %d only those that are listed. Nothing was changed: list them with `rulebook relays`, and try again", release.RaiseClosesRelays)
 }

@@ -6,7 +6,6 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
 )
 
 // downloadBytes of a module go in one reply.
@@ -17,9 +16,6 @@ func (s *service) decide(ctx context.Context, command machine.Command, id []byte
 	if refusal := s.mayChange(); refusal != nil {
 		return nil, refusal
 	}
-	if refusal := s.checkLevel(ctx, &command); refusal != nil {
-		return nil, refusal
-	}
 	from, key := connOf(ctx), &api.Command{Id: id, Deadline: deadline}
 	if refusal := s.date(from, key); refusal != nil {
 		return nil, refusal
@@ -28,7 +24,6 @@ func (s *service) decide(ctx context.Context, command machine.Command, id []byte
 		return nil, refusal
 	}
 	command.By = from.member.Name
-	grantGrace(&command, s.backend.Catalog())
 	return s.order(ctx, command.Append(nil))
 }
 
@@ -44,9 +39,7 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 	if p := a.Probation; p != nil {
 		command.Probation = protocol.Terms{Window: p.Window, Allowed: p.Allowed}
 	}
-	if c := s.backend.Catalog(); c != nil && release.ProbationComparesMethods.At(c.Level) {
-		command.Rises = machine.UsualRises(command.Probation, a.Probation.GetExpectedRises())
-	}
+	command.Rises = machine.UsualRises(command.Probation, a.Probation.GetExpectedRises())
 	receipt, refusal := s.decide(ctx, command, a.Id, a.Deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)

@@ -54,7 +54,6 @@ func (a *audit) replace(binary string, replica int) {
 }
 
 // rollVoters takes the voters to this release one by one, with a hardship after each. It calls busy before every step.
-// Only this release returns from a full disk, so only its disks are filled.
 func (a *audit) rollVoters(busy func()) {
 	order, faults := a.shuffled(voters), a.deal(a.hardships())
 	a.copyDisks(voters...)
@@ -134,8 +133,8 @@ func (a *audit) cross() {
 	a.checkLogs()
 }
 
-// lastRelease is the commit of 1.2.0, and nextLevel the first format level that it lacks.
-const lastRelease, nextLevel = "27c786c7", 4
+// lastRelease is the commit of 1.3.0, and nextLevel the first format level that it lacks.
+const lastRelease, nextLevel = "5160a79d", 5
 
 // install chooses the program of the replicas' next starts.
 func (a *audit) install(binary string, replicas ...int) {

@@ -7,6 +7,7 @@
 //	digests.txt   what each batch of the log led to
 //	packets.txt   one of each message between replicas
 //	archive/      from level 4 on, an archive of the same cluster, and in feed.jsonl some of its feed
+//	repairs/      at level 4, an archive and a backup of another cluster, whose job and migration were repaired half way
 //
 // The archives of the earlier levels are in cmd/rulebook/testdata/stored.
 //

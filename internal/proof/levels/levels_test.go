@@ -31,7 +31,7 @@ import (
 var record = flag.Int("record", 0, "record the fixtures of this level, which must have none")
 
 // unreleased is the level that is being written, or 0.
-const unreleased = 0
+const unreleased = 5
 
 func TestMain(m *testing.M) { story.Main(m) }
 
@@ -52,6 +52,10 @@ func TestReleasedLevelsAreUnchanged(t *testing.T) {
 
 // Digests show that the bytes are read as they were written. This shows that they still mean the same to a user.
 func TestTheCommandsReadLevel4(t *testing.T) { runScript(t, 4, "testdata/reading-4.txtar") }
+
+func TestRepairsOfLevel4ReplayAsTheyRan(t *testing.T) {
+	runScript(t, 4, "testdata/reading-repairs-4.txtar")
+}
 
 func folder(level int, names ...string) string {
 	return filepath.Join("testdata", fmt.Sprint("level-", level), filepath.Join(names...))

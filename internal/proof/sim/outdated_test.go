@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
@@ -61,7 +62,7 @@ func mustServeAtLowestLevel(w *world) {
 func TestAnOutdatedClusterRaisesItselfBeforeItServes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
-		startOutdated(t, release.LowestRead+int(seed%2), seed, func(w *world) {
+		startOutdated(t, release.LowestRead+int(seed%(release.LowestServed-release.LowestRead)), seed, func(w *world) {
 			for range 200 {
 				w.runFor(10 * time.Millisecond)
 				mustRefuseWhileOutdated(w)
@@ -82,8 +83,8 @@ func TestNoRaiseIsOrderedBesideAnEarlierRelease(t *testing.T) {
 	const old = 5
 	startOutdated(t, release.LowestServed-1, 0, func(w *world) {
 		w.censor = func(p *replica.Packet) bool {
-			if kinds["reports"](p) {
-				p.Note.Report.Raises = p.From != old
+			if kinds["reports"](p) && p.From == old {
+				p.Note.Report.LowestServed = 0
 			}
 			// Here it runs this release, and so would raise the level if it were let stand for election.
 			return p.From != old || p.Raft.GetType() != raftpb.MsgPreVote
@@ -98,6 +99,9 @@ func TestNoRaiseIsOrderedBesideAnEarlierRelease(t *testing.T) {
 		r.Submit(ping, func(_ machine.Receipt, err error) { refusal, _ = err.(*replica.Unserved) })
 		if refusal == nil || refusal.Code != protocol.Joining {
 			t.Errorf("a ping got %v, so clients would not move to the replicas that serve", refusal)
+		}
+		if patience := r.Status().Patience; patience != voters.Forever {
+			w.fail("level", "its patience is %v, so as the leader it would write a roll that the earlier release cannot read", patience)
 		}
 
 		w.censor = func(*replica.Packet) bool { return true }
@@ -142,10 +146,11 @@ func TestAScheduleThatFellDueIsJudgedBeforeAnOutdatedClusterServes(t *testing.T)
 		startOutdated(t, release.LowestServed-1, 0, func(w *world) {
 			w.runFor(10 * time.Second)
 			r := w.machines[1].boot.replica
-			if waits := r.Catalog().Level < release.LowestServed; waits != test.waits {
-				t.Fatalf("%s: with the sweep paused, it is at level %d", name, r.Catalog().Level)
+			if s := r.Status(); s.State != status.Serving || r.Catalog().ScheduleAwaitsMigration() != test.waits {
+				t.Fatalf("%s: with the sweep paused, it is %s, with the alarms %q", name, s.State, s.Alarms)
 			}
 			w.steer(machine.Resume)
+			w.runUntil(time.Minute, func() bool { return !r.Catalog().ScheduleAwaitsMigration() })
 			var first *machine.Receipt
 			for tries := 0; first == nil && tries < 10_000; tries++ {
 				mustRefuseWhileOutdated(w)

@@ -13,6 +13,7 @@ var releases = map[string]string{
 	"1.0.0": "11f38969ab441c3862b75478564e27a8a03b7da8",
 	"1.1.0": "1ae32930cb2b6081f9318a8699a53e54bc217772",
 	"1.2.0": "27c786c7a00de1bf316b1ee544230b87406400ce",
+	"1.3.0": "5160a79d0a5a4880a15c4a32f5046b0933c022da",
 }
 
 // build-release NUMBER PROGRAM [PACKAGE] builds an earlier release from the repository's history, and sets $RELEASE to its source.

@@ -29,10 +29,11 @@ type Report struct {
 	Inherited                int64  `json:",omitempty"` // the time by an earlier boot's reckoning, while it has no Time
 	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
 
-	Raises bool `json:",omitempty"` // its release serves at no level below 3, and raises a cluster to that. Releases before 1.3.0 leave it out
+	LowestServed int  `json:",omitempty"` // the format level to which its release raises a cluster. Releases before 1.4.0 leave it out
+	Raises       bool `json:",omitempty"` // always set: without it, release 1.3.0 disregards Waivers
 
 	Endings []uint64      `json:",omitempty"` // the boots that it knows to have ended
-	Waivers consensus.Set `json:",omitempty"` // the excused voters that its disk does without. Releases before 1.3.0 leave it out
+	Waivers consensus.Set `json:",omitempty"` // the excused voters that its disk does without
 
 	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow
 

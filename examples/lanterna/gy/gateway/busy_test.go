@@ -12,7 +12,7 @@ import (
 
 func TestARequestBehindManyIsAnsweredAndGivesUpItsPlace(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, release.Mended, 0)
+	s := newSite(t, release.LowestServed, 0)
 	waiting := &s.gateway.admission
 	waiting.limits = Limits{Pending: 4 * manyWaiting, Wait: time.Hour}
 	for range manyWaiting {

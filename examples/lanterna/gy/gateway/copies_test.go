@@ -25,7 +25,7 @@ func TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps(t *testing.T) {
 	t.Parallel()
 	others := []time.Duration{5 * time.Minute, time.Hour, 100 * time.Minute, 25 * time.Hour}
 	for _, own := range []time.Duration{5 * time.Minute, 7 * time.Minute} {
-		s := newSite(t, release.Mended, own)
+		s := newSite(t, release.LowestServed, own)
 		made := s.Now()
 		for _, other := range others {
 			s.textElsewhere(other.String(), uint32(made.Unix()), uint32(eventLife(other)/time.Second))

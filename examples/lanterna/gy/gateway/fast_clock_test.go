@@ -116,7 +116,7 @@ func TestARequestFromAFastClockIsChargedOnce(t *testing.T) {
 
 func TestADateThatNoReceiptCanOutlastIsRefused(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, release.Mended, 25*time.Hour)
+	s := newSite(t, release.LowestServed, 25*time.Hour)
 	for _, c := range []struct {
 		kind  credit.Kind
 		ahead time.Duration

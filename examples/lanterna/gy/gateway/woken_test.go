@@ -19,7 +19,7 @@ func TestAnAnswerAgesWhileItLiesUnread(t *testing.T) {
 		units  int64
 		result uint32
 	}{0: {1, diam.Success}, 5 * time.Minute: {0, credit.ServiceDenied}} {
-		s := newSite(t, release.Mended, 0)
+		s := newSite(t, release.LowestServed, 0)
 		s.handle = func(peer *diameter.Conn, m *diameter.Message) {
 			began := time.Now().Add(-pause)
 			x := &exchange{Gateway: s.gateway, peer: peer, message: m, arrived: began, sent: began}
