@@ -102,6 +102,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [Format levels](format-levels.md): one number in the state, why packets carry it too, and what the fixtures hold.
 - [Old levels are read, and not served](old-levels-are-read-and-not-served.md): a cluster raises itself, and the code for old programs goes.
+- [Opening level 5](opening-level-5.md): how a leader knows an earlier release, which guards stay, and what the released binary recorded.
 - [Changing the voters](changing-the-voters.md): a list in the state, rolls in the log, and three ways to stop for good.
 - [Evidence for every right](evidence-for-every-right.md): a key is a voter's only on an operator's signature.
 - [A shorter gap](a-shorter-gap.md): where the time went when a site was lost, a leader stopped, or a disk was slow.

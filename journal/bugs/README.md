@@ -195,9 +195,11 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One observer's key made another answer `ok` for a call that never ran, or crashed it](observers-key-fakes-other-observers.md)
 - [In a new cluster, any observer's key could call any method in any name](observers-key-makes-money-by-default.md)
 - [One observer with too small a disk kept every new observer beneath it from serving](observers-wait-beneath-a-barren-parent.md)
+- [A cluster that began below level 3 let an observer's key call anything, for as long as nobody set a list](old-cluster-lets-observers-call-anything.md)
 - [A change of voters does not reach a caller's folder, nor the wait of release 1.0.0](old-files-miss-new-voters.md)
 - [The earlier gateway gets 4010 beside rating groups that have moved](old-gateway-gets-4010-beside-moved-rating-groups.md)
 - [A leader from before an outage overtook a `vouch`, so answers were lost and the history kept its name](old-leader-overtakes-a-vouch.md)
+- [Old data with a layout scheduled behind a migration answered nothing until that migration ended](old-schedule-stops-the-cluster.md)
 - [An idle archiver's old seal passed for a new history's](old-seal-passes-for-a-new-historys.md)
 - [The alarm for a stopped archiver blamed a trouble that had passed](old-trouble-hides-a-stopped-archiver.md)
 - [A vouched voter's old witness let two commands share one index of one history](old-witness-in-a-new-history.md)
@@ -326,6 +328,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Some fault tests asked for less than is promised](tests-that-asked-too-little.md)
 - [A replica that had been frozen gave a revoked caller records as it thawed](thawed-replica-gives-records-to-revoked.md)
 - [A copy that was sent before `kept_until` ran again, if it reached the log after it](timely-resend-runs-twice.md)
+- [The totals passed a returning table that lost its money, and blocked the sound one](totals-pass-a-returning-table-that-loses-its-money.md)
 - [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](two-archivers-race-with-retention.md)
 - [Two different names in a JSON call reached the rules as one](two-names-in-json-become-one-account.md)
 - [An undated event is forgotten at once after events from a fast clock](undated-event-is-forgotten-at-once.md)
