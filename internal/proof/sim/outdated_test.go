@@ -143,7 +143,7 @@ func TestAScheduleThatFellDueIsJudgedBeforeAnOutdatedClusterServes(t *testing.T)
 			version: 2, alarm: "was refused when due (nothing_to_repair)",
 		},
 	} {
-		startOutdated(t, release.LowestServed-1, 0, func(w *world) {
+		startOutdated(t, release.ChangingVoters, 0, func(w *world) {
 			w.runFor(10 * time.Second)
 			r := w.machines[1].boot.replica
 			if s := r.Status(); s.State != status.Serving || r.Catalog().ScheduleAwaitsMigration() != test.waits {
