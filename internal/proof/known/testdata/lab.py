@@ -159,6 +159,19 @@ class Cluster:
         if (size := shutil.disk_usage(self.volume(name)).free - (leave_mib << 20)) > 0:
             run("fallocate", "-l", str(size), self.volume(name) / f"other-{leave_mib}")
 
+    def fill_all(self) -> None:
+        """Other programs take every voter's volume bit by bit, until calls get disk_full."""
+
+        def full() -> bool:
+            return self.call(self.names[0], "get", account="ada") == "disk_full"
+
+        for mib in 40, 30, 24, 20, 16, 12, 10, 8, 6, 4:
+            for name in self.names:
+                self.fill(name, leave_mib=mib)
+            if until(1.5, full):
+                break
+        need("disk_full", full)
+
     def hang_disk(self, name: str) -> None:
         pid, syncs = self.processes[name].pid, "fsync,fdatasync"
         subprocess.Popen(["strace", "-fqq", "-o/dev/null", f"-p{pid}", f"-etrace={syncs}", f"-einject={syncs}:delay_enter=600s"])
@@ -218,6 +231,9 @@ class Cluster:
 
     def status(self, name: str) -> Json:
         return self.request(name, "/v1/status")
+
+    def knows(self, name: str, member: str) -> bool:
+        return any(m["name"] == member for m in self.status(name)["voters"]["members"])
 
     def leader_first(self) -> list[str]:
         leader = need("a leader", lambda: next((n for n in self.running() if self.status(n).get("role") == "leader"), None))

@@ -10,7 +10,7 @@ def check() -> str | None:
     move = ["voters", "move", "c1", c.spec("c2"), f"--dir={c.dir}", "--yes", "--force"]
     first = c.spawn(*move)
     need("c2's folder", (c.dir / "c2/cluster.json").exists)
-    need("c2's admission", lambda: any(m["name"] == "c2" for m in c.status("a1")["voters"]["members"]))
+    need("c2's admission", lambda: c.knows("a1", "c2"))
     c.keep_paying("a1", 2)
     first.terminate()  # The operator goes to set up the new machine.
     first.wait()
