@@ -47,6 +47,8 @@ type Timers struct {
 	// LagSeconds is how long the most overdue timer has been due. It leaves out those that wait for a later version.
 	LagSeconds float64 `json:"lag_seconds"`
 	Timers     []Timer `json:"timers"`
+	// RepairReorders says which steps a repair would now put out of order, so that it is refused. It is empty from format level 5 on.
+	RepairReorders string `json:"repair_reorders,omitempty"`
 }
 
 // Timer counts the keys for which a timer is set.

@@ -36,16 +36,22 @@ func (m *Machine) Contents() Contents {
 	if len(r.Timers) == 0 {
 		return c
 	}
-	c.Oldest = r.VersionFor(entry.Timer{Due: c.Earliest})
+	c.Oldest = m.upgrades.oldestCode(entry.Timer{Due: c.Earliest})
 	if g := m.upgrades.migration; g != nil { // its steps may set timers that are due soon after its start
 		c.Oldest = min(c.Oldest, g.Version)
 	}
 	for _, w := range c.Waiting {
 		if r.retries(w.ID, w.After) {
-			c.Oldest = min(c.Oldest, r.VersionFor(entry.Timer{After: w.After}))
+			c.Oldest = min(c.Oldest, m.upgrades.oldestCode(entry.Timer{After: w.After}))
 		}
 	}
 	return c
+}
+
+// oldestCode returns the first version whose code may run a timer.
+func (u *upgrades) oldestCode(t entry.Timer) uint32 {
+	place := u.placeOf(t).version
+	return u.timerCode(place, u.converting() && place < u.migration.began)
 }
 
 // lastWith returns the latest version that has a timer, or 0.

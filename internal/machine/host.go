@@ -27,11 +27,11 @@ type working struct {
 // A host implements sandbox.Entries, for calls and steps alike. It turns the positions in one version's description into ids.
 type host struct {
 	entries interface {
-		// open returns the entry under a key, which may be empty. It is blind if the record is replaced or deleted.
-		open(key []byte, blind bool) (*working, error)
+		// open returns the entry under a key, which may be empty.
+		open(key []byte, how use) (*working, error)
 	}
 	upgrades   *upgrades
-	version    uint32
+	place      uint32 // the version under which the call or the step has its place
 	binding    *binding
 	converting []uint8 // the tables that a conversion may not use
 	held       *[]byte
@@ -40,7 +40,7 @@ type host struct {
 
 // bind begins a call or a step under a version.
 func (h *host) bind(version uint32) {
-	h.version, h.binding = version, h.upgrades.registry.bindings[version-1]
+	h.place, h.binding = version, h.upgrades.registry.bindings[version-1]
 	h.converting, h.events = nil, h.events[:0]
 }
 
@@ -51,13 +51,13 @@ func (h *host) hold(b []byte) []byte {
 }
 
 // openFor opens an entry in order to use one of its tables, and returns that table's id too.
-func (h *host) openFor(key []byte, table int, replaces bool) (*working, uint8, error) {
+func (h *host) openFor(key []byte, table int, kind useKind) (*working, uint8, error) {
 	id := h.binding.tables[table]
 	if slices.Contains(h.converting, id) {
 		detail := "a conversion may not use table " + h.upgrades.registry.Tables[id].Name + ", which the same version converts"
 		return nil, id, &sandbox.Failure{Code: sandbox.NotAllowed, Detail: detail}
 	}
-	e, err := h.entries.open(key, replaces && id == entry.Records)
+	e, err := h.entries.open(key, use{kind, id})
 	return e, id, err
 }
 
@@ -68,7 +68,7 @@ func (h *host) Put(key, value []byte) error { return h.PutRow(key, entry.Records
 func (h *host) Delete(key []byte) error { return h.DeleteRow(key, entry.Records) }
 
 func (h *host) Row(key []byte, table int) ([]byte, bool, error) {
-	e, id, err := h.openFor(key, table, false)
+	e, id, err := h.openFor(key, table, reads)
 	if err != nil {
 		return nil, false, err
 	}
@@ -77,7 +77,7 @@ func (h *host) Row(key []byte, table int) ([]byte, bool, error) {
 }
 
 func (h *host) PutRow(key []byte, table int, value []byte) error {
-	e, _, err := h.openFor(key, table, true)
+	e, _, err := h.openFor(key, table, puts)
 	if err == nil {
 		h.put(e, table, value)
 	}
@@ -95,7 +95,7 @@ func (h *host) put(e *working, table int, value []byte) {
 
 // DeleteRow also deletes the row's lists, kept rows and timers, whether or not this version knows of them.
 func (h *host) DeleteRow(key []byte, table int) error {
-	e, id, err := h.openFor(key, table, true)
+	e, id, err := h.openFor(key, table, deletes)
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (h *host) DeleteRow(key []byte, table int) error {
 }
 
 func (h *host) KeptRow(key []byte, former int) ([]byte, bool, error) {
-	e, err := h.entries.open(key, false)
+	e, err := h.entries.open(key, use{})
 	id := h.binding.formers[former]
 	if err != nil || id < 0 {
 		return nil, false, err
@@ -119,7 +119,7 @@ func (h *host) KeptRow(key []byte, former int) ([]byte, bool, error) {
 }
 
 func (h *host) Due(key []byte, timer int) (int64, error) {
-	e, err := h.entries.open(key, false)
+	e, err := h.entries.open(key, use{})
 	if err != nil {
 		return 0, err
 	}
@@ -127,13 +127,13 @@ func (h *host) Due(key []byte, timer int) (int64, error) {
 }
 
 func (h *host) SetTimer(key []byte, timer int, at int64) error {
-	e, err := h.entries.open(key, false)
+	e, err := h.entries.open(key, use{})
 	if err != nil {
 		return err
 	}
 	t := entry.Timer{ID: h.binding.timers[timer], Due: at}
-	if at < h.upgrades.registry.starts[h.version-1] {
-		t.After = h.version - 1 // A retry sees an old time, and what it sets must not go back to an old version.
+	if at < h.upgrades.registry.starts[h.place-1] {
+		t.After = h.place - 1 // A retry sees an old time, and what it sets must not go back to an old version.
 	}
 	e.written = e.written || at != 0 || e.Timer(t.ID).Due != 0
 	e.Entry.SetTimer(t)
@@ -142,7 +142,7 @@ func (h *host) SetTimer(key []byte, timer int, at int64) error {
 
 // Emit opens the entry, so that the event comes after those of the key's outstanding steps.
 func (h *host) Emit(key []byte, event int, value []byte) error {
-	if _, err := h.entries.open(key, false); err != nil {
+	if _, err := h.entries.open(key, use{}); err != nil {
 		return err
 	}
 	h.events.Add(entry.Event{Key: key, Position: event, Value: value})

@@ -122,6 +122,10 @@ func (s *meeting) show(what string, keys []string) (lines []string) {
 	switch what {
 	case "bytes":
 		return []string{fmt.Sprint(usage.Bytes)}
+	case "reorders":
+		s.m.Scan(Scan{Now: s.now, Most: 100, Again: true})
+		contents := s.m.Contents()
+		return []string{cmp.Or(c.DescribeTimers(&contents, s.now).RepairReorders, "none")}
 	case "probation":
 		return []string{pairs("verdict", c.Active().Probation.Verdict, "calls", usage.Probation.Calls, "failures", usage.Probation.Failures)}
 	case "pass":

@@ -11,13 +11,13 @@ type mistake struct{ name, file, old, new string }
 
 // mistakes are what TestSettlingNeverAlwaysOrAtRandomChangesNothing must catch. A test behind the tag mutants plants them.
 var mistakes = []mistake{
-	{"the active version", "settle.go", "s.runTimer(key, e, t, at.version)", "s.runTimer(key, e, t, max(at.version, until.version))"},
-	{"the firing time", "settle.go", "next, first, found = t, at, true", "next, first, found = t, at, true\nnext.Due = max(t.Due, min(until.time, t.Due+5e9))"},
+	{"the active version", "settle.go", "u.timerCode(at.version, oldLayout)", "max(at.version, until.version, u.timerCode(0, oldLayout))"},
+	{"the firing time", "places.go", "next, first, found = t, at, true", "next, first, found = t, at, true\nnext.Due = max(t.Due, min(until.time, t.Due+5e9))"},
 	{"the time of activation", "activate.go", "u.enroll(s.At)", "u.enroll(m.time)"},
 	{"a version before the timers of its time", "activate.go", "u.enroll(m.time + 1)", "u.enroll(m.time)"},
-	{"a conversion before earlier timers", "settle.go", "instant{g.began - 1, math.MaxInt64}", "instant{0, math.MaxInt64}"},
-	{"a job before the timers of its time", "settle.go", "u.registry.repair), g.StartedAt}", "u.registry.repair), g.StartedAt - 1}"},
-	{"a retry that goes back to an old version", "host.go", "t.After = h.version - 1", "t.After = 0"},
+	{"a conversion before earlier timers", "places.go", "instant{g.began - 1, math.MaxInt64}", "instant{0, math.MaxInt64}"},
+	{"a job before the timers of its time", "places.go", "u.place(g.began, g.StartedAt)", "u.place(g.began, g.StartedAt-1)"},
+	{"a retry that goes back to an old version", "host.go", "t.After = h.place - 1", "t.After = 0"},
 	{"steps that go with a decline", "transaction.go", "case r.changed:", "case r.changed && tx.outcome == OK:"},
 	{"events that outlast a decline", "transaction.go", "if tx.outcome == OK {\n\t\ttx.stored", "if tx.outcome != Failed {\n\t\ttx.stored"},
 	{"the events of a failed step", "settle.go", "ran.Reason = []byte(result.Reason)", "ran.Reason, ran.Events = []byte(result.Reason), s.step.events"},

@@ -63,16 +63,6 @@ func TestARepairThatWasRolledBackRunsNoMoreSteps(t *testing.T) {
 	}
 }
 
-func TestAStuckRecordCanBeDeletedThoughItHasATimer(t *testing.T) {
-	if known.Bug(t, "remove timed => refused record_stuck") {
-		return
-	}
-	said := (&meeting{t: t}).play("start a11\nopen timed note=panic tick=99\nupgrade tenths\nremove timed\n")
-	if !strings.Contains(said, "remove timed => ok") {
-		t.Error(said)
-	}
-}
-
 func TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked(t *testing.T) {
 	if known.Bug(t, `of the shop's 200 calls, \d+ were refused`) {
 		return

@@ -38,7 +38,7 @@ func (s *settler) runJob(key []byte, e *entry.Entry, done *settlement) error {
 	if _, found := e.Row(job.Table); !found || job.Stopped {
 		return nil
 	}
-	if err := s.beginStep(&s.converter, e, g.Version); err != nil {
+	if err := s.beginStep(&s.converter, e, u.place(g.began, g.StartedAt).version, g.Version); err != nil {
 		return err
 	}
 	position, _ := u.versions[g.Version-1].Description.Job(job.Name)
@@ -63,7 +63,7 @@ func (s *settler) convert(key []byte, e *entry.Entry, done *settlement) error {
 		done.stopped = g.stuck(key, protocol.RepairNeeded, nil)
 		return nil
 	}
-	if err := s.beginStep(&s.converter, e, g.Version); err != nil {
+	if err := s.beginStep(&s.converter, e, u.place(g.began, g.StartedAt).version, g.Version); err != nil {
 		return err
 	}
 	logged := len(s.log)

@@ -29,8 +29,9 @@ type Registry struct {
 	restamps uint32  // passes that have left the records' layout as it was
 	repair   uint32  // the latest version that is a repair; it runs the timers that were outstanding then, even after a rollback
 
-	bindings []*binding // of each version
-	sum      table.Sum
+	oldLayoutRepair uint32     // the latest repair before Converted
+	bindings        []*binding // of each version
+	sum             table.Sum
 }
 
 // A Table is one that some version has had, in its latest layout, or else the old rows of one that an upgrade kept.
@@ -122,9 +123,6 @@ func (r *Registry) owner(due int64) uint32 {
 	return uint32(n)
 }
 
-// VersionFor returns the version that is next to run a timer. If the timer waits, that version may be yet to come.
-func (r *Registry) VersionFor(t entry.Timer) uint32 { return max(r.owner(t.Due), t.After+1, r.repair) }
-
 // setRegistry completes r from the versions, and makes it u's. All but what encodeRegistry writes is derived here,
 // so below level 4, which stores no registry, a restored machine has the same one as a machine that never stopped.
 func (u *upgrades) setRegistry(r Registry) {
@@ -134,6 +132,12 @@ func (u *upgrades) setRegistry(r Registry) {
 	}
 	for i := range u.versions {
 		r.bindings = append(r.bindings, r.bind(&u.versions[i]))
+	}
+	r.oldLayoutRepair = 0
+	for _, v := range u.versions[:r.Converted] {
+		if v.Repair {
+			r.oldLayoutRepair = v.Number
+		}
 	}
 	r.starts = append(make([]int64, len(u.versions)-len(r.starts)), r.starts...)
 	r.Stamp = u.layout() + r.restamps

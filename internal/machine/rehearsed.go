@@ -1,5 +1,11 @@
 package machine
 
+import (
+	"bytes"
+
+	"example.com/rulebook/internal/machine/table"
+)
+
 // This file has what only a rehearsal asks of a Settler.
 
 // Unscheduled returns the catalog as it would be if no upgrade were scheduled. One that awaits votes would stop a Settler at its time.
@@ -27,6 +33,28 @@ func (s *Settler) PrepareSteps() (err error) {
 		err = w.timerRunner(active.Module).open(w.m, u, active.Number)
 	}
 	return err
+}
+
+// SettleUpToPass runs only the timers that come before the running pass, on a copy of an entry that awaits it.
+// It returns a record that is the caller's to keep, and has no key if they have deleted the entry.
+func (s *Settler) SettleUpToPass(stored table.Record) (_ table.Record, fuel int64, err error) {
+	w, u := &s.worker, s.worker.upgrades
+	if !u.awaitsPass(stored.Layout) {
+		return stored, 0, nil
+	}
+	if err := u.registry.Decode(&s.entry, stored); err != nil {
+		return stored, 0, err
+	}
+	w.begin(u)
+	done := settlement{stamp: u.registry.Stamp - 1}
+	if err := w.runTimers(stored.Key, &s.entry, u.passStart(), &done); err != nil || !done.changed {
+		return stored, 0, err
+	}
+	if s.entry.Empty() {
+		return table.Record{}, w.fuel, nil
+	}
+	layout, value := s.entry.Encode(done.stamp, &s.encoded)
+	return table.Record{Key: stored.Key, Value: bytes.Clone(value), Layout: layout}, w.fuel, nil
 }
 
 // Watch has Call tell of each write to the table "record" as the rules make it, even one that they later undo. A deletion has no value.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"example.com/rulebook/api/protocol"
@@ -19,7 +18,7 @@ import (
 // Why each step runs once, and no call that runs can tell who ran it:
 //
 //  1. A step is a pure function of its entry, its code and its time. It can reach no other key.
-//  2. Each step has an instant, which gives its code, its time and its place among the others. An instant follows from
+//  2. Each step has an instant, which gives its time and its place among the others. An instant follows from
 //     the entry and from commands that were logged before the step was due, and never from when it is run.
 //  3. A call's instant is the active version and its logged time, so those of calls only rise. Every step that comes to be
 //     later has a later instant: a timer is set in the future, a retry belongs to a later version, and a new version or pass
@@ -29,29 +28,7 @@ import (
 //  5. A step is marked as done in the entry that it writes: its timer is unset, or the stamp rises. It is published in the
 //     log of the command that stores that entry. If the entry is not stored, nothing is published, and the step runs again.
 //
-// A repair is the one exception, by design: it moves the steps that are outstanding to its own version.
-
-// An instant is a place in the order of an entry's steps and calls.
-type instant struct {
-	version uint32
-	time    int64
-}
-
-func (m instant) before(other instant) bool {
-	return m.version < other.version || m.version == other.version && m.time < other.time
-}
-
-// now is the instant of a call.
-func (u *upgrades) now(time int64) instant { return instant{uint32(len(u.versions)), time} }
-
-// passStart is the last instant before the running pass.
-func (u *upgrades) passStart() instant {
-	g := u.migration
-	if g.Kind == Converting {
-		return instant{g.began - 1, math.MaxInt64}
-	}
-	return instant{max(g.began, u.registry.repair), g.StartedAt}
-}
+// A repair is the one exception, by design: it replaces the code of the steps that are outstanding. places.go has that rule.
 
 // awaitsPass reports whether the running pass has yet to reach an entry, given its layout number.
 func (u *upgrades) awaitsPass(layout uint32) bool {
@@ -95,7 +72,7 @@ type step struct {
 	copy working
 }
 
-func (s *step) open([]byte, bool) (*working, error) { return &s.copy, nil } // the sandbox has checked the key
+func (s *step) open([]byte, use) (*working, error) { return &s.copy, nil } // the sandbox has checked the key
 
 // A settlement is what became of an entry.
 type settlement struct {
@@ -135,27 +112,18 @@ func (s *settler) settle(e *entry.Entry, stored *table.Record, until instant) (d
 	return done, err
 }
 
-// nextTimer returns the timer of an entry that comes first, unless that is after an instant. Of those that tie, it is the one with the lowest id.
-func (r *Registry) nextTimer(e *entry.Entry, until instant) (next entry.Timer, first instant, found bool) {
-	for _, t := range e.Timers {
-		at := instant{r.VersionFor(t), t.Due}
-		if !until.before(at) && (!found || at.before(first)) {
-			next, first, found = t, at, true
-		}
-	}
-	return next, first, found
-}
-
 func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *settlement) error {
-	for r := s.step.upgrades.registry; done.stopped == nil; {
-		switch t, at, found := r.nextTimer(e, until); {
+	u := s.step.upgrades
+	oldLayout := done.stamp != u.registry.Stamp && u.converting()
+	for done.stopped == nil {
+		switch t, at, found := u.nextTimer(e, until); {
 		case !found:
 			return nil
 		case s.spent >= catchUpFuel:
 			done.stopped = errCatchingUp
 		default:
-			if err := s.runTimer(key, e, t, at.version); err != nil {
-				return fmt.Errorf("running timer %s of %q: %w", r.Timers[t.ID].Name, key, err)
+			if err := s.runTimer(key, e, t, at.version, u.timerCode(at.version, oldLayout)); err != nil {
+				return fmt.Errorf("running timer %s of %q: %w", u.registry.Timers[t.ID].Name, key, err)
 			}
 			done.changed = true
 		}
@@ -163,16 +131,17 @@ func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *set
 	return nil
 }
 
-// runTimer runs a timer under a version. If it fails, or the version lacks it, it waits for the next.
-func (s *settler) runTimer(key []byte, e *entry.Entry, t entry.Timer, version uint32) error {
+// runTimer runs a timer that has its place under one version, with the code of that or a later one.
+// If it fails, or either of them lacks it, it waits for the version after its place.
+func (s *settler) runTimer(key []byte, e *entry.Entry, t entry.Timer, place, code uint32) error {
 	u := s.step.upgrades
-	position := slices.Index(u.registry.bindings[version-1].timers, t.ID)
-	if position < 0 {
-		e.SetTimer(entry.Timer{ID: t.ID, Due: t.Due, After: version})
+	position := slices.Index(u.registry.bindings[code-1].timers, t.ID)
+	if position < 0 || !slices.Contains(u.registry.bindings[place-1].timers, t.ID) {
+		e.SetTimer(entry.Timer{ID: t.ID, Due: t.Due, After: place})
 		return nil
 	}
-	r := s.timerRunner(u.versions[version-1].Module)
-	if err := s.beginStep(r, e, version); err != nil {
+	r := s.timerRunner(u.versions[code-1].Module)
+	if err := s.beginStep(r, e, place, code); err != nil {
 		return err
 	}
 	s.step.copy.SetTimer(entry.Timer{ID: t.ID})
@@ -182,8 +151,8 @@ func (s *settler) runTimer(key []byte, e *entry.Entry, t entry.Timer, version ui
 		return err
 	}
 	s.spent += max(result.Fuel, leastTimerFuel)
-	if !s.endStep(e, &result, entry.Step{Kind: entry.TimerStep, Key: key, Version: version, Position: position, Time: t.Due}) {
-		e.SetTimer(entry.Timer{ID: t.ID, Due: t.Due, After: version, Failed: true})
+	if !s.endStep(e, &result, entry.Step{Kind: entry.TimerStep, Key: key, Version: code, Position: position, Time: t.Due}) {
+		e.SetTimer(entry.Timer{ID: t.ID, Due: t.Due, After: place, Failed: true})
 	}
 	return nil
 }
@@ -198,11 +167,12 @@ func (s *settler) timerRunner(module protocol.Hash) *runner {
 	return &s.timers[len(open)]
 }
 
-// beginStep readies a runner and a copy of an entry for a version's code.
-func (s *settler) beginStep(r *runner, e *entry.Entry, version uint32) error {
-	s.step.bind(version)
+// beginStep readies a runner and a copy of an entry for a step, given the versions of its place and of its code.
+func (s *settler) beginStep(r *runner, e *entry.Entry, place, code uint32) error {
+	s.step.bind(code)
+	s.step.place = place
 	s.step.copy.Set(e)
-	return r.open(s.machine, s.step.upgrades, version)
+	return r.open(s.machine, s.step.upgrades, code)
 }
 
 // endStep logs a timer or a job, and keeps its writes and events if it succeeded. It reports whether it did.

@@ -8,7 +8,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
-	"example.com/rulebook/internal/release"
 )
 
 // A store is where a transaction reads its entries, and writes them in the end. See table.Recorder.
@@ -39,9 +38,10 @@ type transaction struct {
 // touched is an entry, which may be empty, as the call has left it so far.
 type touched struct {
 	working
-	key    []byte
-	access int   // the store's number for it
-	size   int64 // before the call wrote it
+	key     []byte
+	access  int     // the store's number for it
+	size    int64   // before the call wrote it
+	deleted []uint8 // the tables whose rows the call has deleted while it was stuck
 
 	// These are what its steps made of it. They count only if it has changed.
 	settlement
@@ -109,7 +109,7 @@ func (tx *transaction) spare() *touched {
 func (tx *transaction) read(key []byte, r *touched) (err error) {
 	w := tx.worker
 	stored, found, access := tx.store.Get(key)
-	r.key, r.access, r.written = tx.hold(key), access, false
+	r.key, r.access, r.written, r.deleted = tx.hold(key), access, false, r.deleted[:0]
 	if !found {
 		r.Reset()
 		r.size, r.settlement = 0, settlement{}
@@ -147,25 +147,23 @@ func (r *touched) quotaBytes() int64 {
 }
 
 // open ends a call that needs an entry with steps still outstanding.
-func (tx *transaction) open(key []byte, blind bool) (*working, error) {
+func (tx *transaction) open(key []byte, how use) (*working, error) {
 	r, err := tx.touch(key)
 	if err != nil {
 		return nil, err
 	}
 	if stuck, ok := r.stopped.(*stuckError); ok {
-		// From level 3 on, a call may replace or delete a record that cannot be converted, if it has not read it, and the key has nothing else.
-		if blind && r.Plain() && release.ReplaceableStuckRecords.At(tx.upgrades.level) {
-			r.stopped = nil
-		} else {
-			tx.worker.report(stuck.method(), stuck.reason, stuck.printed)
+		if tx.useStuck(r, stuck, how) {
+			return &r.working, nil
 		}
+		tx.worker.report(stuck.method(), stuck.reason, stuck.printed)
 	}
 	return &r.working, r.stopped
 }
 
 // Get is the host's, by a shorter way.
 func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
-	e, err := tx.open(key, false)
+	e, err := tx.open(key, use{})
 	if err != nil {
 		return nil, false, err
 	}
@@ -183,7 +181,7 @@ func (tx *transaction) PutRow(key []byte, table int, value []byte) error {
 	if most := tx.upgrades.limits.RecordBytes; int64(len(value)) > most {
 		return beyond(protocol.RecordTooLarge, "record %q has %d bytes, and the limit is %d", key, len(value), most)
 	}
-	e, err := tx.open(key, table == entry.Records)
+	e, err := tx.open(key, use{puts, tx.binding.tables[table]})
 	if err == nil {
 		tx.put(e, table, value)
 	}

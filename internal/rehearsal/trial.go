@@ -86,6 +86,12 @@ func (t *trial) follow(stored table.Record, into *tally) error {
 		if old = settled.Record; !exists(old) {
 			return nil
 		}
+	} else if t.pass != nil { // What the timers before a conversion do is none of its repair's doing.
+		before, fuel, err := t.pass.SettleUpToPass(stored)
+		if t.fuel += fuel; err != nil || !exists(before) {
+			return err
+		}
+		old = before
 	}
 	next, stuck, err := t.runPass(old, into)
 	if t.scratch = append(t.scratch, next.Value...); err != nil || stuck {

@@ -112,3 +112,33 @@ const (
 	// RaiseClosesRelays has a raise of the level turn a list of relays that was never set, and so allows every call, into one that allows none.
 	RaiseClosesRelays Behaviour = 5
 )
+
+// Level 5: steps.
+const (
+	// StepsKeepTheirPlaces has a repair replace only the code of outstanding steps. Before, it also moves them to its own version, which can reorder them.
+	StepsKeepTheirPlaces Behaviour = 5
+	// WritesAwaitConversions lets a call get rid of a stuck entry only if that leaves nothing which its conversion could make, and then whatever the entry holds.
+	WritesAwaitConversions Behaviour = 5
+	// AnswersRestOnStoredSteps refuses any call whose steps have no room. Before, it is answered from steps that are then dropped, unless it writes their keys.
+	AnswersRestOnStoredSteps Behaviour = 5
+	// PassesCountAsCatchingUp bounds the fuel of one call's jobs and conversions, with that of its timers.
+	PassesCountAsCatchingUp Behaviour = 5
+	// QuotaResumesSweep has a change of the quota resume a sweep that awaits room, as a change of the ceiling does.
+	QuotaResumesSweep Behaviour = 5
+	// ListsOwnTheirKeptRows deletes a list's kept rows when it is emptied.
+	ListsOwnTheirKeptRows Behaviour = 5
+	// RepairShedsAnyKeptRow lets a repair free an entry that is too large of the rows that earlier migrations kept.
+	RepairShedsAnyKeptRow Behaviour = 5
+	// TimersCheckTheirKeys fails a call that sets a timer under a key which could not be stored.
+	TimersCheckTheirKeys Behaviour = 5
+	// RepairsSpareLaterPasses keeps a scheduled repair from a job that began after it was scheduled.
+	RepairsSpareLaterPasses Behaviour = 5
+	// SchedulesKeepTheirTime dates a scheduled version, and its conversion, at the set time. Before, they have that of the next command.
+	SchedulesKeepTheirTime Behaviour = 5
+	// DroppedRepairHoldsSteps holds the timers and the job that a repair took over, if it is rolled back. Before, they keep its code.
+	DroppedRepairHoldsSteps Behaviour = 5
+	// ProbationLeavesJobs keeps a failed probation from pausing a job or a drop, and the resuming of one from overruling that probation.
+	ProbationLeavesJobs Behaviour = 5
+	// JobsMarkFailures notes in an entry each job that has failed for it, and lets an operator retry the job there.
+	JobsMarkFailures Behaviour = 5
+)

@@ -16,6 +16,9 @@ func (s *service) decide(ctx context.Context, command machine.Command, id []byte
 	if refusal := s.mayChange(); refusal != nil {
 		return nil, refusal
 	}
+	if refusal := s.checkHarm(ctx, &command); refusal != nil {
+		return nil, refusal
+	}
 	from, key := connOf(ctx), &api.Command{Id: id, Deadline: deadline}
 	if refusal := s.date(from, key); refusal != nil {
 		return nil, refusal

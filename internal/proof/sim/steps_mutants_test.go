@@ -4,21 +4,22 @@ const (
 	anySteps = "TestSteps" // in place of a story: random search with timers and jobs must catch it
 
 	settleFile      = "machine/settle.go"
+	placesFile      = "machine/places.go"
 	registryFile    = "machine/registry.go"
 	transactionFile = "machine/transaction.go"
 )
 
 // stepMutants are planted in timers, jobs, conversions and events. Each check of package steps catches some.
 var stepMutants = []mutant{
-	{"timer-runs-early", anySteps, []edit{{settleFile, "instant{uint32(len(u.versions)), time}", "instant{uint32(len(u.versions)), time + 1e7}"}}},
+	{"timer-runs-early", anySteps, []edit{{placesFile, "instant{uint32(len(u.versions)), time}", "instant{uint32(len(u.versions)), time + 1e7}"}}},
 	{"timer-under-the-active-version", anySteps, []edit{{registryFile, "if r.starts[n-1] > due {", "if false {"}}},
 	{"schedule-owns-from-its-activation", anySteps, []edit{{"machine/activate.go", "u.enroll(s.At)", "u.enroll(m.time + 1)"}}},
-	{"retry-sets-a-timer-for-an-old-version", anySteps, []edit{{"machine/host.go", "t.After = h.version - 1", ""}}},
-	{"failed-timer-is-dropped", anySteps, []edit{{settleFile, "entry.Timer{ID: t.ID, Due: t.Due, After: version, Failed: true}", "entry.Timer{ID: t.ID}"}}},
+	{"retry-sets-a-timer-for-an-old-version", anySteps, []edit{{"machine/host.go", "t.After = h.place - 1", ""}}},
+	{"failed-timer-is-dropped", anySteps, []edit{{settleFile, "entry.Timer{ID: t.ID, Due: t.Due, After: place, Failed: true}", "entry.Timer{ID: t.ID}"}}},
 	{"failed-step-keeps-its-writes", anySteps, []edit{{settleFile, "ran.Reason = []byte(result.Reason)", "ran.Reason = []byte(result.Reason)\ne.Set(&s.step.copy.Entry)"}}},
-	{"tied-timers-in-reverse", anySteps, []edit{{settleFile, "at.before(first)", "!first.before(at)"}}},
-	{"job-before-earlier-timers", anySteps, []edit{{settleFile, "u.registry.repair), g.StartedAt}", "u.registry.repair), 0}"}}},
-	{"repair-leaves-old-timers", anySteps, []edit{{registryFile, "t.After+1, r.repair)", "t.After+1)"}}},
+	{"tied-timers-in-reverse", anySteps, []edit{{placesFile, "at.before(first)", "!first.before(at)"}}},
+	{"job-before-earlier-timers", anySteps, []edit{{placesFile, "u.place(g.began, g.StartedAt)", "u.place(g.began, 0)"}}},
+	{"repair-leaves-old-timers", anySteps, []edit{{placesFile, "max(place, u.registry.repair)", "place"}}},
 	{"old-row-is-not-kept", anySteps, []edit{{"machine/pass.go", "e.PutRow(kept, old)", "_, _ = kept, old"}}},
 	{"calls-leave-timers-to-wakes", anySteps, []edit{{transactionFile, "tx.upgrades.now(tx.time)", "tx.upgrades.now(tx.time * int64(flag(len(tx.method) == 0)))"}}},
 	{"decline-publishes-its-events", anySteps, []edit{{transactionFile, "if tx.outcome == OK {\n\t\ttx.stored.AddEvents", "if tx.outcome != Refused {\n\t\ttx.stored.AddEvents"}}},

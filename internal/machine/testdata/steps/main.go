@@ -8,6 +8,7 @@
 //	w  the SIMs have another type
 //	v  the job has other arguments
 //	p  the conversion puts a SIM, and spoils the note
+//	k  the conversion keeps the balance
 //	m  the conversion mends the note, from the kept row of layout 1
 package main
 
@@ -96,7 +97,9 @@ func runBonus(e sdk.Entry, b Bonus) {
 }
 
 func convert(e sdk.Entry, a *Account) Account {
-	a.Balance = a.Balance * 10 % 1_000_003
+	if !has("k") {
+		a.Balance = a.Balance * 10 % 1_000_003
+	}
 	switch {
 	case a.Note == "loud":
 		noted.Emit(e, &Noted{"convert", e.Now() / second, a.Balance})
@@ -187,6 +190,36 @@ func link(tx sdk.Tx[Account], c Args) (struct{}, error) {
 	return struct{}{}, nil
 }
 
+// write declares a method that has no reply, and never declines.
+func write(method string, do func(sdk.Tx[Account], Args)) sdk.Method[Account] {
+	return sdk.Write(method, "", func(tx sdk.Tx[Account], c Args) (struct{}, error) {
+		do(tx, c)
+		return struct{}{}, nil
+	})
+}
+
+func mark(tx sdk.Tx[Account], c Args) {
+	if a, found := tx.Get(c.Key); found {
+		tx.Put(c.Key, &Account{a.Balance, c.Note})
+	}
+}
+
+func tell(tx sdk.Tx[Account], c Args) {
+	a, _ := tx.Get(c.Key)
+	noted.Emit(tx.At(c.Key), &Noted{"tell", tx.Now() / second, a.Balance})
+}
+
+// These write without reading.
+
+func replace(tx sdk.Tx[Account], c Args) { tx.Put(c.Key, &Account{c.Amount, c.Note}) }
+
+func forget(tx sdk.Tx[Account], c Args) { tx.Delete(c.Key) }
+
+func erase(tx sdk.Tx[Account], c Args) {
+	tx.Delete(c.Key)
+	sims.Delete(tx.At(c.Key))
+}
+
 func parts() []sdk.Part {
 	all := []sdk.Part{lines, noted}
 	if !has("t") {
@@ -216,6 +249,7 @@ func parts() []sdk.Part {
 func init() {
 	sdk.Register(sdk.Rules[Account]{Name: "bank", Label: name(), Layout: layout, Parts: parts(), Methods: []sdk.Method[Account]{
 		sdk.Read("look", "", look), sdk.Write("open", "", open), sdk.Write("arm", "", arm), sdk.Write("pay", "", pay), sdk.Write("link", "", link),
+		write("mark", mark), write("tell", tell), write("replace", replace), write("forget", forget), write("erase", erase),
 		sdk.Write("close", "", func(tx sdk.Tx[Account], c Args) (struct{}, error) {
 			tx.Get(c.Key)
 			tx.Delete(c.Key)

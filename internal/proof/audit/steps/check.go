@@ -123,7 +123,7 @@ func (m *model) take(key string, t turn) (_ []Event, failed bool) {
 	given, tried := m.accounts[key], m.accounts[key]
 	switch {
 	case t.pass == nil:
-		given.timers[t.timer], tried.timers[t.timer].failedIn = timer{}, t.version
+		given.timers[t.timer], tried.timers[t.timer].failedIn = timer{}, t.place
 	case t.pass.job != nil:
 		given.balance += t.pass.job.Amount
 	case m.Versions[t.pass.version-1].KeepOld && m.Versions[t.pass.version-1].layout() == 2:
@@ -133,7 +133,7 @@ func (m *model) take(key string, t turn) (_ []Event, failed bool) {
 		given.passes++
 		tried.passes++
 	}
-	r := run{Version: m.Versions[t.version-1], number: t.version, now: t.time, soon: time.Second}
+	r := run{Version: m.Versions[t.version-1], number: t.place, now: t.time, soon: time.Second}
 	if m.accounts[key], failed = r.step(t.name, key, given); !failed {
 		return r.events, false
 	}

@@ -47,10 +47,10 @@ func (r *Record) owner(due int64) uint32 {
 	return 1
 }
 
-// lastRepair returns the version that has taken over all earlier steps, or 0.
-func (m *model) lastRepair() uint32 {
+// codeFor returns the version that runs a step which fell due under another: the latest repair since then that has its layout.
+func (m *model) codeFor(place uint32) uint32 {
 	n := m.versionAt(m.index)
-	for n > 0 && !m.Versions[n-1].Repair {
+	for n > place && !(m.Versions[n-1].Repair && m.Versions[n-1].layout() == m.Versions[place-1].layout()) {
 		n--
 	}
 	return n
@@ -59,7 +59,8 @@ func (m *model) lastRepair() uint32 {
 // A turn is a step that an account has yet to take.
 type turn struct {
 	name    string
-	version uint32
+	place   uint32 // the version under which it fell due
+	version uint32 // whose code runs
 	time    int64
 	timer   int
 	pass    *pass // nil for a timer
@@ -67,29 +68,29 @@ type turn struct {
 
 // next returns an account's first step under the versions and jobs so far, whether or not its time has come.
 func (m *model) next(a account) (first turn, found bool) {
-	active, repair := m.versionAt(m.index), m.lastRepair()
+	active := m.versionAt(m.index)
 	consider := func(t turn) {
-		if !found || cmp.Or(cmp.Compare(t.version, first.version), cmp.Compare(t.time, first.time)) < 0 {
+		if !found || cmp.Or(cmp.Compare(t.place, first.place), cmp.Compare(t.time, first.time)) < 0 {
 			first, found = t, true
 		}
 	}
 	for id, t := range a.timers {
-		version := max(m.owner(t.due), t.setIn, t.failedIn+1, repair)
-		for version <= active && !m.Versions[version-1].has(id) {
-			version++
+		place := max(m.owner(t.due), t.setIn, t.failedIn+1)
+		for place <= active && !(m.Versions[place-1].has(id) && m.Versions[m.codeFor(place)-1].has(id)) {
+			place++
 		}
-		if t.due != 0 && version <= active {
-			consider(turn{name: "timer:" + timerNames[id], version: version, time: t.due, timer: id})
+		if t.due != 0 && place <= active {
+			consider(turn{name: "timer:" + timerNames[id], place: place, version: m.codeFor(place), time: t.due, timer: id})
 		}
 	}
 	if !a.open || a.passes == m.passesBegun() {
 		return first, found
 	}
 	p := &m.passes[a.passes]
-	t := turn{name: "job:gift", version: max(p.version, repair), time: p.time, pass: p}
+	t := turn{name: "job:gift", place: p.version, version: m.codeFor(p.version), time: p.time, pass: p}
 	if p.job != nil {
 		consider(t)
-	} else if !found || first.version >= p.version { // a version's timers need its layout
+	} else if !found || first.place >= p.version { // a version's timers need its layout
 		t.name = "conversion:record"
 		return t, true
 	}

@@ -1,0 +1,20 @@
+# A repair chooses a step's code, and never its place
+
+**The problem.** At level 4, one number gave a step both its place in its key's order and its code. A repair raised that number for every outstanding step.
+Independent tests, by models, showed two results on real clusters: a conversion overtook 199,357 of 200,000 overdue renewals, and a retried timer overtook a job for 2,322 of 3,000 accounts.
+Our own models missed both, since they copied that number.
+
+**Options.**
+
+| Option | Why not |
+|---|---|
+| Refuse a repair while steps are outstanding | To replace the code of outstanding steps is what a repair is for. It is only what level 4 gets, for the harmful cases |
+| Move the conversion to the repair's version too | The earlier timers would then run the repair's code on a layout that it cannot read |
+| Store each timer's place in its entry | Four more bytes for each timer, for what follows from its due time and the versions |
+| Derive the place and the code apart | Chosen. `internal/machine/places.go` has the rule. No format changes, so a raise mends the keys that a migration has yet to reach |
+
+**What follows from the rule.** A timer from before a migration keeps the last code that can read its layout. One that its own version lacks still waits, though the repair has it.
+One that fails falls due again with each later version, so the repair's code may try it several times. Skipping those tries looked tidier, but another step between two of them can cure the timer.
+
+**The search.** `TestEqualAccountsEndEqual` has no model of the order. It gives five equal accounts the same calls, reads one after every command, wakes another, and leaves the rest to chance.
+At level 4 it finds both of these bugs, and the write that skips a conversion, each within 40 seeds (`TestTheSearchForTwinsFindsTheFlawsOfLevel4`).
