@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -39,6 +41,7 @@ func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) 
 			continue
 		}
 		k.Log.Warn("a snapshot stays, since the archive may not lead to it from an earlier one", "index", s.Index, "error", failure)
+		k.noteDamage(ctx, archive, base, failure)
 		if base = s; isFlaw(failure) {
 			k.needed = append(k.needed, s.Name())
 		}
@@ -78,7 +81,15 @@ func (k *keeper) checker(ctx context.Context, archive *Archive) func(Snapshot) e
 		}
 		if failure != nil && failure != errWaiting && ctx.Err() == nil {
 			k.Log.Warn("a snapshot stays beyond --keep, since the next may not be usable", "next", s.Index, "error", failure)
+			k.noteDamage(ctx, archive, s, failure)
 		}
 		return failure
+	}
+}
+
+// noteDamage makes a lasting alarm of any damage that leads has met on its way from a snapshot.
+func (k *keeper) noteDamage(ctx context.Context, archive *Archive, from Snapshot, failure error) {
+	if isFlaw(archive.unlessPruned(ctx, from.Segment, failure)) || errors.Is(failure, syscall.EIO) && archive.stillThere(ctx) == nil {
+		k.update(func() { k.flaw = lasting(failure) })
 	}
 }

@@ -106,6 +106,9 @@ func TestThinningLeavesTheSnapshotBeyondAFlaw(t *testing.T) {
 			if left, _, err := a.snapshots(ctx); len(left) != c.stay {
 				t.Errorf("%d snapshots stay, want %d: %v", len(left), c.stay, err)
 			}
+			if alarm := k.report().Trouble; (alarm == "") != (name == "no flaw") {
+				t.Errorf("the alarm is %q", alarm)
+			}
 		})
 	}
 }
