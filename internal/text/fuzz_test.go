@@ -18,7 +18,7 @@ func FuzzText(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte, skip uint8) {
 		fuzzing.LimitMemory(t, 4<<20+1000*len(file))
 		whole, err := io.ReadAll(NewReader(bytes.NewReader(file)))
-		if err != nil || !Marked(bytes.NewReader(file)) && !bytes.Equal(whole, file) {
+		if err != nil || markOf(file) == "" && !bytes.Equal(whole, file) {
 			t.Fatalf("it reads as %q, %v", whole, err)
 		}
 		offset := min(int(skip), len(whole))

@@ -36,20 +36,27 @@ func ReadFile(path string) ([]byte, error) {
 
 // ReadFrom returns what NewReader gives for a file, from an offset in that.
 func ReadFrom(file io.ReaderAt, offset int64) (io.Reader, error) {
-	if !Marked(file) { // Its text is its bytes, so there is no need to read what comes before.
+	marked, err := Marked(file)
+	if err != nil {
+		return nil, err
+	}
+	if !marked { // Its text is its bytes, so there is no need to read what comes before.
 		return io.NewSectionReader(file, offset, math.MaxInt64-offset), nil
 	}
 	const piece = 64 << 10
 	r := NewReader(bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), piece))
-	_, err := io.CopyN(io.Discard, r, offset)
+	_, err = io.CopyN(io.Discard, r, offset)
 	return r, err
 }
 
 // Marked reports whether a file begins with a byte order mark.
-func Marked(file io.ReaderAt) bool {
+func Marked(file io.ReaderAt) (bool, error) {
 	head := make([]byte, len(byteOrderMark))
-	n, _ := file.ReadAt(head, 0) // Whoever goes on to read it meets any error.
-	return markOf(head[:n]) != ""
+	n, err := file.ReadAt(head, 0)
+	if err != nil && err != io.EOF {
+		return false, err
+	}
+	return markOf(head[:n]) != "", nil
 }
 
 // markOf names the encoding whose mark the bytes begin with, if any.

@@ -65,7 +65,9 @@ func (k *Kept) Add(line uint64) {
 // Resume reads every line of the answers that earlier runs have written, and leaves the file ready to be added to.
 // If one left part of an answer at the end, as on a full disk, it cuts that off. Lines that were never answers stay.
 func (f *File) Resume(answers *os.File) (*Kept, error) {
-	if text.Marked(answers) {
+	if marked, err := text.Marked(answers); err != nil {
+		return nil, err
+	} else if marked {
 		return nil, fmt.Errorf("%s has been saved again with a byte order mark, so answers cannot be added to it: save it as UTF-8 without one, or name another file", answers.Name())
 	}
 	k := &Kept{answered: make([]bool, f.lastLine+1)}
