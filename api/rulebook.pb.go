@@ -792,8 +792,13 @@ func (x *Pulse) GetCutOff() bool {
 }
 
 type PositionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The ids of up to 16,384 other sequences, one after another. The reply says which have begun.
+	Others []byte `protobuf:"bytes,2,opt,name=others,proto3" json:"others,omitempty"`
+	// If it is above 1, the id is not a sequence's, and is to stand for this number for at least thirty days, unless it
+	// stands for another already. The reply's ran is the number that it stands for. Below format level 5, that is 0.
+	Claim         uint64 `protobuf:"fixed64,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +840,20 @@ func (x *PositionRequest) GetId() []byte {
 	return nil
 }
 
+func (x *PositionRequest) GetOthers() []byte {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *PositionRequest) GetClaim() uint64 {
+	if x != nil {
+		return x.Claim
+	}
+	return 0
+}
+
 // PositionReply has no calls and no time for a sequence that has not begun, or has expired.
 type PositionReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -847,7 +866,9 @@ type PositionReply struct {
 	// The most that a call's arguments may take.
 	MaxArgumentBytes uint32 `protobuf:"varint,5,opt,name=max_argument_bytes,json=maxArgumentBytes,proto3" json:"max_argument_bytes,omitempty"`
 	// Those that were refused as skipped. They also count in failed, for older clients.
-	Skipped       uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// The places among the request's others, from 0, of those that have begun.
+	Begun         []uint32 `protobuf:"varint,7,rep,packed,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +943,13 @@ func (x *PositionReply) GetSkipped() uint64 {
 		return x.Skipped
 	}
 	return 0
+}
+
+func (x *PositionReply) GetBegun() []uint32 {
+	if x != nil {
+		return x.Begun
+	}
+	return nil
 }
 
 type PingRequest struct {
@@ -5797,9 +5825,11 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vin_majority\x18\x02 \x01(\bR\n" +
 	"inMajority\x12\x17\n" +
-	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"!\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"O\n" +
 	"\x0fPositionRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\xbc\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06others\x18\x02 \x01(\fR\x06others\x12\x14\n" +
+	"\x05claim\x18\x03 \x01(\x06R\x05claim\"\xd2\x01\n" +
 	"\rPositionReply\x12\x10\n" +
 	"\x03ran\x18\x01 \x01(\x04R\x03ran\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\x04R\bdeclined\x12\x16\n" +
@@ -5807,7 +5837,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\n" +
 	"kept_until\x18\x04 \x01(\x10R\tkeptUntil\x12,\n" +
 	"\x12max_argument_bytes\x18\x05 \x01(\rR\x10maxArgumentBytes\x12\x18\n" +
-	"\askipped\x18\x06 \x01(\x04R\askipped\"\r\n" +
+	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x14\n" +
+	"\x05begun\x18\a \x03(\rR\x05begun\"\r\n" +
 	"\vPingRequest\"O\n" +
 	"\tPingReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +

@@ -59,7 +59,7 @@ func (c *callCommand) Validate() error {
 func (*callCommand) Help() string {
 	return `It exits with 0 if the outcome is ok or declined, and with 1 if the rules failed or there is no answer.
 
-Each line of a batch is {"method": "topup", "args": {...}}, or only the arguments if you name the method. The cluster remembers for thirty days how far each file has got. So after any interruption, repeat the command with the same credentials: no call runs twice. A file is known by its contents and its --key, so changing either makes a new batch.
+Each line of a batch is {"method": "topup", "args": {...}}, or only the arguments if you name the method. The cluster remembers for thirty days how far each file has got. So after any interruption, repeat the command with the same credentials: no call runs twice. A file is known by its calls, however they are spelt, and by its --key. A key that other calls have had is refused, and so is a file that adds to a remembered one. A new --key runs any file.
 
 	rulebook call open '{"account": "alice"}'
 	rulebook call topup '{"account": "alice", "amount": 5000000}' --key order-81

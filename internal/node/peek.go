@@ -10,8 +10,18 @@ import (
 // Peek returns a record as it is stored, at an index that a majority has attested. That index
 // may be a little old. An error is ctx's, or a *replica.Unserved.
 func (n *Node) Peek(ctx context.Context, key []byte) (apply.Stored, error) {
+	return n.peek(ctx, &apply.Peek{Key: key})
+}
+
+// Begun is like Peek, and returns the places in a list of those of a caller's sequences that have begun.
+func (n *Node) Begun(ctx context.Context, caller string, sequences []machine.ID) ([]uint32, error) {
+	stored, err := n.peek(ctx, &apply.Peek{By: caller, Sequences: sequences})
+	return stored.Begun, err
+}
+
+func (n *Node) peek(ctx context.Context, peek *apply.Peek) (apply.Stored, error) {
 	shown, refused := make(chan apply.Stored, 1), make(chan error, 1)
-	peek := &apply.Peek{Key: key, Show: func(s apply.Stored) { shown <- s }}
+	peek.Show = func(s apply.Stored) { shown <- s }
 	if n.ask(func() { n.replica.Peek(peek) }) != nil {
 		return apply.Stored{}, errStopping
 	}

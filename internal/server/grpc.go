@@ -91,23 +91,6 @@ func (s *service) Ping(ctx context.Context, _ *api.PingRequest) (*api.PingReply,
 	return &api.PingReply{Index: receipt.Index, Version: receipt.Version, Time: receipt.Time}, nil
 }
 
-func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*api.PositionReply, error) {
-	ping := machine.Command{Kind: machine.Ping, Sequence: 1, By: connOf(ctx).member.Name}
-	if refusal := identify(&ping, &api.Command{Id: request.Id, Deadline: s.backend.Now().Add(api.DefaultLife).UnixNano()}); refusal != nil {
-		return nil, grpcError(refusal)
-	}
-	receipt, refusal := s.order(ctx, ping.Append(nil))
-	if refusal != nil {
-		return nil, grpcError(refusal)
-	}
-	at, err := machine.ParsePosition(receipt.Reply)
-	reply := &api.PositionReply{Ran: at.Ran, Declined: at.Declined, Failed: at.Failed + at.Skipped, Skipped: at.Skipped, KeptUntil: receipt.KeptUntil}
-	if catalog := s.backend.Catalog(); catalog != nil {
-		reply.MaxArgumentBytes = uint32(catalog.Limits.ArgsBytes)
-	}
-	return reply, err
-}
-
 func (s *service) Describe(ctx context.Context, request *api.DescribeRequest) (*api.Description, error) {
 	description, refusal := s.describe(ctx, request)
 	return description, grpcError(refusal)

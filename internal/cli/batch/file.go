@@ -1,6 +1,6 @@
 // Package batch runs a file of calls, in order and each exactly once, however often it is interrupted.
 //
-// The file's calls are one sequence, whose id is a hash of the file. The cluster runs a call only if
+// The file's calls are one sequence, whose id is a hash of them. The cluster runs a call only if
 // it is the next of its sequence, and remembers how far each has got. So nothing needs to be saved here:
 // after any trouble, in this run or a later one, we ask for the position and go on from there.
 // The calls before it whose answers are missing are sent again, since replicas remember the latest answers.
@@ -11,7 +11,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,11 +28,13 @@ const markEvery = 4096
 
 // File is a file of calls, one on each line that is not blank.
 type File struct {
-	ID    client.ID
-	Calls uint64
+	// TextID is a hash of its key and of its calls as text. The encoding, the line ends and blank lines make no difference.
+	TextID client.ID
+	Calls  uint64
 
 	source   io.ReaderAt
-	method   string  // of every line, if the lines are only arguments
+	method   string // of every line, if the lines are only arguments
+	key      string
 	marks    []place // of calls 1, 1+markEvery, ...
 	lastLine uint64  // that holds a call
 }
@@ -51,13 +52,11 @@ type entry struct {
 	text   []byte // valid until the next is read
 }
 
-// Open counts a file's calls and works out its id, which a key makes another.
-// It is of the calls as text, so the encoding, the line ends and blank lines make no difference.
+// Open counts a file's calls.
 // With a method each line is its arguments, and otherwise {"method": ..., "args": ...}.
 func Open(ctx context.Context, source io.ReaderAt, method, key string) (*File, error) {
-	f := &File{source: &pinned{file: source, hashes: map[int64]uint64{}}, method: method, marks: []place{{line: 1}}}
-	sum := sha256.New()
-	fmt.Fprintf(sum, "%q %q\n", method, key)
+	f := &File{source: &pinned{file: source, hashes: map[int64]uint64{}}, method: method, key: key, marks: []place{{line: 1}}}
+	sum := f.textSum()
 	for e, err := range f.after(ctx, 0) {
 		if err != nil {
 			return nil, err
@@ -66,10 +65,9 @@ func Open(ctx context.Context, source io.ReaderAt, method, key string) (*File, e
 			f.marks = append(f.marks, e.place)
 		}
 		f.lastLine = e.line
-		sum.Write(e.text)
-		sum.Write([]byte{'\n'})
+		addLine(sum, e.text)
 	}
-	f.ID = client.ID(sum.Sum(nil))
+	f.TextID = idOf(sum)
 	return f, nil
 }
 

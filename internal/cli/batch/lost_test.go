@@ -42,8 +42,9 @@ func TestAFileGetsEveryAnswerThoughItsConnectionBreaks(t *testing.T) {
 
 	file, err := Open(t.Context(), strings.NewReader(`{"account": "ann", "amount": 5}`), "add", "")
 	must(err)
+	id := idIn(t, witness, file)
 	ran := func() bool {
-		at, err := witness.Position(t.Context(), file.ID)
+		at, err := witness.Position(t.Context(), id)
 		return err != nil || at.Ran > 0
 	}
 
@@ -63,4 +64,17 @@ func TestAFileGetsEveryAnswerThoughItsConnectionBreaks(t *testing.T) {
 	if must(err); heard != 1 {
 		t.Errorf("%d call ran, and %d answers came", at.Ran, heard)
 	}
+}
+
+// idIn returns the id under which a cluster runs a file.
+func idIn(t *testing.T, cluster *client.Client, file *File) client.ID {
+	run := Run{File: file, Cluster: cluster}
+	rules, _, err := cluster.Describe(t.Context(), 0)
+	if err == nil {
+		_, err = run.locate(t.Context(), rules)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return run.id
 }

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"context"
+	"encoding/json"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -19,10 +20,10 @@ func TestAnswersAreGivenUpOnlyOnEachVotersOwnWord(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	open := func(amount string) *File {
-		file, err := Open(t.Context(), strings.NewReader(strings.Repeat(`{"account": "ann", "amount": `+amount+"}\n\n", 3)), "add", "")
+	open := func() *File {
+		file, err := Open(t.Context(), strings.NewReader(strings.Repeat(`{"account": "ann", "amount": 2}`+"\n\n", 3)), "add", "")
 		must(err)
-		file.ID = client.KeyID("file")
+		file.TextID = client.KeyID("file")
 		return file
 	}
 	finish := func(config client.Config, run *Run) (heard int, err error) {
@@ -37,8 +38,13 @@ func TestAnswersAreGivenUpOnlyOnEachVotersOwnWord(t *testing.T) {
 	var voters []client.Replica
 	for _, voter := range []struct{ name, amount string }{{"near", "1"}, {"far", "2"}} {
 		address := servertest.Start(t, false, "a").Replicas[0].Client
-		_, err := finish(client.Addresses(address), &Run{File: open(voter.amount)})
+		cluster, err := client.New(client.Config{Replicas: []client.Replica{{Name: voter.name, Address: address}}, Timeout: 5 * time.Minute})
 		must(err)
+		defer cluster.Close()
+		for n := range uint64(3) {
+			_, err := cluster.Do(t.Context(), client.Command{ID: client.KeyID("file"), Sequence: n + 1, Method: "add", Args: json.RawMessage(`{"account": "ann", "amount": ` + voter.amount + "}")})
+			must(err)
+		}
 		voters = append(voters, client.Replica{Name: voter.name, Site: voter.name, Address: address})
 	}
 
@@ -64,7 +70,7 @@ func TestAnswersAreGivenUpOnlyOnEachVotersOwnWord(t *testing.T) {
 			}
 			return new(net.Dialer).DialContext(ctx, "tcp", to.Address)
 		}
-		test.run.File, test.run.Recall = open("2"), true
+		test.run.File, test.run.Recall = open(), true
 		heard, err := finish(config, &test.run)
 		if heard != test.heard || (err != nil) != test.stops {
 			t.Errorf("%s: %d answers came (%v)", name, heard, err)

@@ -11,6 +11,9 @@ import (
 // at the end of each turn, and shown with the first of those batches that a majority attests.
 type Peek struct {
 	Key []byte
+	// Sequences, unless it is nil, asks in place of a record which of these have begun, of the caller By.
+	Sequences []machine.ID
+	By        string
 	// Show runs at most once, on the loop.
 	Show func(Stored)
 }
@@ -25,6 +28,7 @@ type Stored struct {
 	// Spoilt says that this replica's memory is damaged there, so that it cannot tell.
 	Spoilt  bool
 	Catalog *machine.Catalog // which says what it holds
+	Begun   []uint32         // places in Peek.Sequences
 }
 
 type peeked struct {
@@ -42,10 +46,24 @@ func (a *Applier) Forget(p *Peek) {
 
 func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
 	for _, p := range peeks {
+		if p.Sequences != nil {
+			all = append(all, peeked{p, Stored{Index: m.Index(), Begun: begun(m, p)}})
+			continue
+		}
 		value, layout, found, err := m.PeekChecked(p.Key)
-		all = append(all, peeked{p, Stored{m.Index(), m.Time(), found, layout, bytes.Clone(value), err != nil, m.Catalog()}})
+		all = append(all, peeked{p, Stored{m.Index(), m.Time(), found, layout, bytes.Clone(value), err != nil, m.Catalog(), nil}})
 	}
 	return all
+}
+
+func begun(m *machine.Machine, p *Peek) (places []uint32) {
+	call := machine.Command{By: p.By}
+	for place, id := range p.Sequences {
+		if call.ID = id; m.RanInSequence(&call) > 0 {
+			places = append(places, uint32(place))
+		}
+	}
+	return places
 }
 
 func (a *Applier) showPeeked(b *Batch) {

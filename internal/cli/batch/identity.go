@@ -1,0 +1,137 @@
+package batch
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"strconv"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/schema"
+)
+
+// ErrAmbiguous is in the refusal of a file that may hold calls which have run as part of another.
+var ErrAmbiguous = errors.New("take out any calls that have run, and give the rest a new --key")
+
+// textSum begins the hash of a file's lines as they are spelt. Releases before 1.4.0 ran the file under that id.
+func (f *File) textSum() hash.Hash {
+	sum := sha256.New()
+	fmt.Fprintf(sum, "%q %q\n", f.method, f.key)
+	return sum
+}
+
+func addLine(sum hash.Hash, line []byte) {
+	sum.Write(line)
+	sum.Write([]byte{'\n'})
+}
+
+func idOf(sum hash.Hash) client.ID { return client.ID(sum.Sum(nil)) }
+
+// identify works out the file's id, which is of its key and its calls, however those are spelt.
+// After each call, each hears the hashes of a file that would end there.
+func (f *File) identify(ctx context.Context, rules *client.Description, each func(e entry, calls, text hash.Hash) error) (client.ID, error) {
+	calls, text := sha256.New(), f.textSum()
+	fmt.Fprintf(calls, "calls %q\n", f.key)
+	var plain []byte
+	for e, err := range f.after(ctx, 0) {
+		if err != nil {
+			return client.ID{}, err
+		}
+		plain = f.appendPlainly(plain[:0], e, rules)
+		addLine(calls, plain)
+		addLine(text, e.text)
+		if err := each(e, calls, text); err != nil {
+			return client.ID{}, err
+		}
+	}
+	return idOf(calls), nil
+}
+
+// appendPlainly leaves a line that is no call as it is, for check to refuse.
+func (f *File) appendPlainly(dst []byte, e entry, rules *client.Description) []byte {
+	name, args, err := f.parse(e)
+	if args == nil {
+		args = json.RawMessage("{}")
+	}
+	if err != nil || !json.Valid(args) {
+		return append(append(dst, '?'), e.text...)
+	}
+	var takes *schema.Type
+	if method := rules.Find(name); method != nil {
+		takes = method.Args
+	}
+	return takes.AppendPlainly(strconv.AppendQuoteToASCII(dst, name), args)
+}
+
+// locate sets the run's id, and returns how far the file has got.
+func (r *Run) locate(ctx context.Context, rules *client.Description) (at client.Position, err error) {
+	if r.id, err = r.identify(ctx, rules, func(entry, hash.Hash, hash.Hash) error { return nil }); err != nil {
+		return at, err
+	}
+	if at, err = r.Cluster.Position(ctx, r.id); err != nil || at.Ran > 0 {
+		return at, err
+	}
+	if at, err = r.Cluster.Position(ctx, r.TextID); at.Ran > 0 {
+		r.id = r.TextID
+	}
+	return at, err
+}
+
+// refuseIfExtended fails if the file begins with all the calls of one that the cluster remembers under the same key, or under none.
+func (r *Run) refuseIfExtended(ctx context.Context, rules *client.Description) error {
+	var ids []client.ID
+	var lines []uint64 // with which the file of each id ends
+	_, err := r.identify(ctx, rules, func(e entry, calls, text hash.Hash) error {
+		if e.number < r.Calls {
+			ids, lines = append(ids, idOf(calls), idOf(text)), append(lines, e.line, e.line)
+		}
+		if len(ids) == 0 || len(ids) < api.MaxSequences && e.number < r.Calls {
+			return nil
+		}
+		begun, err := r.Cluster.Begun(ctx, ids)
+		if err != nil || len(begun) == 0 {
+			ids, lines = ids[:0], lines[:0]
+			return err
+		}
+		longest := begun[len(begun)-1]
+		at, err := r.Cluster.Position(ctx, ids[longest])
+		if err != nil {
+			return err
+		}
+		return fmt.Errorf("through line %d, this is a file that the cluster remembers, and that has run through its call %d: %w", lines[longest], at.Ran, ErrAmbiguous)
+	})
+	return err
+}
+
+// claimKey ties the file's key to its calls, or fails if that is tied to others.
+func (r *Run) claimKey(ctx context.Context) error {
+	key := sha256.Sum256(fmt.Appendf(nil, "key %q\n", r.key))
+	ours, until, err := r.Cluster.Claim(ctx, client.ID(key[:]), binary.LittleEndian.Uint64(r.id[:]))
+	if err == nil && !ours {
+		err = fmt.Errorf("the key %q belongs to a file with other calls until %s: %w", r.key, until.Format(time.DateOnly), ErrAmbiguous)
+	}
+	return err
+}
+
+// admit refuses a file that has not begun, if it may be a changed form of one that has.
+func (r *Run) admit(ctx context.Context, at client.Position, rules *client.Description) error {
+	if at.Ran == 0 {
+		if err := r.refuseIfExtended(ctx, rules); err != nil {
+			return err
+		}
+	}
+	if r.key == "" || at.Ran >= r.Calls {
+		return nil
+	}
+	// One that has begun goes on in any case. It only prolongs its claim.
+	if err := r.claimKey(ctx); at.Ran == 0 {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package batch
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+type bank struct {
+	*testing.T
+	cluster *client.Client
+}
+
+func newBank(t *testing.T) bank {
+	b := bank{T: t}
+	config, err := client.Load(filepath.Join(servertest.Start(t, true, "a").Dir, "operator"))
+	b.must(err)
+	config.Timeout = 5 * time.Minute
+	b.cluster, err = client.New(config)
+	b.must(err)
+	t.Cleanup(b.cluster.Close)
+	return b
+}
+
+func (b bank) must(err error) {
+	if b.Helper(); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b bank) runOf(method, key, text string) *Run {
+	file, err := Open(b.Context(), strings.NewReader(text), method, key)
+	b.must(err)
+	return &Run{File: file, Cluster: b.cluster, Resumed: func(client.Position) {}, Answered: func(uint64, client.Answer) error { return nil }}
+}
+
+// want runs a file, which must end in a certain way and leave ann with a balance.
+func (b bank) want(method, key, text string, end error, balance int64) {
+	b.Helper()
+	_, ended := b.runOf(method, key, text).Finish(b.Context())
+	answer, err := b.cluster.Do(b.Context(), client.Command{Method: "add", Args: json.RawMessage(`{"account":"ann"}`)})
+	b.must(err)
+	var reply struct{ Balance int64 }
+	if b.must(answer.Decode(&reply)); !errors.Is(ended, end) || reply.Balance != balance {
+		b.Fatalf("it ended with %v, and ann has %d, want %v and %d", ended, reply.Balance, end, balance)
+	}
+}
+
+const one, ten = `{"account":"ann","amount":1}` + "\n", `{"account":"ann","amount":10}` + "\n"
+
+func TestTheSameCallsInAnotherSpellingAreTheSameFile(t *testing.T) {
+	b := newBank(t)
+	for i, key := range []string{"", "march"} {
+		paid := int64(11 * (i + 1))
+		b.want("add", key, one+ten, nil, paid)
+		b.want("add", key, `{"amount": "1", "account": "ann"}`+"\r\n\r\n"+`{"account":"\u0061nn","amount":10.0}`, nil, paid)
+		b.want("", key, `{"method":"add","args":{"account":"ann","amount":1}}`+"\n"+`{"args":{"account":"ann","amount":10},"method":"add"}`, nil, paid)
+	}
+	b.want("add", "", ten+one, nil, 33)
+}
+
+func TestAFileThatAddsToARememberedOneNeedsANewKey(t *testing.T) {
+	b := newBank(t)
+	const calls = api.MaxSequences/2 + 5 // so the search takes two requests
+	first := strings.Repeat(one, calls)
+	b.want("add", "", first, nil, calls)
+	b.want("add", "", strings.ReplaceAll(first, ":", ": ")+ten, ErrAmbiguous, calls)
+	b.want("add", "", one+ten, nil, calls+11)
+	b.want("add", "", one+ten+ten, ErrAmbiguous, calls+11)
+	b.want("add", "new", one+ten+ten, nil, calls+32)
+}
+
+func TestAFileThatRelease130BeganGoesOn(t *testing.T) {
+	b := newBank(t)
+	sum := sha256.Sum256([]byte(`"add" "march"` + "\n" + one + ten))
+	_, err := b.cluster.Do(t.Context(), client.Command{ID: client.ID(sum[:]), Sequence: 1, Method: "add", Args: json.RawMessage(one)})
+	b.must(err)
+	b.want("add", "march", one+ten+ten, ErrAmbiguous, 1)
+	b.want("add", "march", one+ten, nil, 11)
+	b.want("add", "march", one+ten, nil, 11)
+}
+
+func TestRepliesThatGrowNeverOverfillAReplica(t *testing.T) {
+	const small, large, replyBytes, kept = 1000, 300, 60_000, 8 << 20
+	b := newBank(t)
+	run := b.runOf("pad", "", strings.Repeat(`{"amount":1}`+"\n", small)+strings.Repeat(`{"amount":60000}`+"\n", large))
+	var heard, most uint64
+	run.Thorough, run.Answered = true, func(line uint64, _ client.Answer) error {
+		heard, most = heard+1, max(most, max(run.Sent, small)-max(line, small))
+		return nil
+	}
+	_, err := run.Finish(t.Context())
+	if b.must(err); heard != small+large || most*replyBytes > kept {
+		t.Errorf("%d answers came, and up to %d large ones were under way", heard, most)
+	}
+}

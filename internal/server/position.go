@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*api.PositionReply, error) {
+	ping := machine.Command{Kind: machine.Ping, Sequence: max(request.Claim, 1), By: connOf(ctx).member.Name}
+	if refusal := identify(&ping, &api.Command{Id: request.Id, Deadline: s.backend.Now().Add(api.DefaultLife).UnixNano()}); refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	receipt, refusal := s.order(ctx, ping.Append(nil))
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	at, err := machine.ParsePosition(receipt.Reply)
+	reply := &api.PositionReply{Ran: at.Ran, Declined: at.Declined, Failed: at.Failed + at.Skipped, Skipped: at.Skipped, KeptUntil: receipt.KeptUntil}
+	if catalog := s.backend.Catalog(); catalog != nil {
+		reply.MaxArgumentBytes = uint32(catalog.Limits.ArgsBytes)
+	}
+	if len(request.Others) > 0 {
+		if reply.Begun, refusal = s.begun(ctx, ping.By, request.Others); refusal != nil {
+			return nil, grpcError(refusal)
+		}
+	}
+	return reply, err
+}
+
+// begun must follow a ping, so that it misses no sequence that had begun before it was asked.
+func (s *service) begun(ctx context.Context, caller string, others []byte) ([]uint32, *api.Refusal) {
+	const idBytes = len(machine.ID{})
+	if len(others)%idBytes != 0 || len(others)/idBytes > api.MaxSequences {
+		return nil, refuse(api.CodeBadRequest, "others holds at most %d ids, of %d bytes each", api.MaxSequences, idBytes)
+	}
+	var ids []machine.ID
+	for id := range slices.Chunk(others, idBytes) {
+		ids = append(ids, machine.ID(id))
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	places, err := s.backend.Begun(ctx, caller, ids)
+	if err != nil {
+		return nil, &api.Refusal{Code: api.CodeTimeout, Message: "the sequences could not be looked up: " + err.Error(), Retryable: true}
+	}
+	return places, nil
+}
