@@ -24,9 +24,6 @@ import (
 	"example.com/rulebook/internal/text"
 )
 
-// drainTime is how long a stopping gateway waits for the requests that it has begun.
-const drainTime = 5 * time.Second
-
 type options struct {
 	Listen         string          `group:"Diameter" default:"127.0.0.1:3868" placeholder:"HOST:PORT" help:"Where peers connect (default ${default})."`
 	Peer           []diameter.Peer `group:"Diameter" placeholder:"HOST[@NETWORK]" help:"The Origin-Host of a peer that may connect, and where from; repeat it for each. With none, any peer on this machine may."`
@@ -50,6 +47,9 @@ type options struct {
 
 	HomeMCC     []string      `group:"Charging, the same at every gateway" name:"home-mcc" default:"001,999" placeholder:"CODE" help:"The mobile country codes of the home zone (default ${default})."`
 	RatingGroup []ratingGroup `group:"Charging, the same at every gateway" placeholder:"N=SERVICE" help:"Charge a rating group as data, voice or sms, whatever the Service-Context-Id says; repeat it for each. Entries with no Rating-Group are in group 0."`
+	// NewTerms lets the two flags above change in a roll. It is off because a mistake in them would then bill wrongly, with only an error in the log.
+	// Set it for that roll alone. It saves stopping every gateway for two minutes. See journal/gateways-compare-terms.md.
+	NewTerms bool `group:"Charging, the same at every gateway" help:"Start although other gateways have another --home-mcc or --rating-group, in order to change those one gateway at a time."`
 	// AcceptUndated serves networks that send no Event-Timestamp. It is off because a late copy of an undated request can be charged again.
 	// Set it only if the network cannot be made to send dates. See journal/gateway-units-and-dates.md.
 	AcceptUndated bool `group:"Charging, the same at every gateway" help:"Serve events and initial requests that have no Event-Timestamp. A copy that comes after its account has forgotten it is then charged again."`
@@ -66,7 +66,7 @@ func main() {
 		debug.SetGCPercent(400) // the heap is small and nearly all garbage, so collecting less often is cheap
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+	context.AfterFunc(ctx, stop) // so a second signal ends it at once
 	command.FatalIfErrorf(o.run(ctx))
 }
 
@@ -119,7 +119,7 @@ func (o *options) run(ctx context.Context) error {
 	listener.Close()
 	o.Listen = listener.Addr().String() // the system may have chosen the port
 	node := o.node(listener.Addr().(*net.TCPAddr).Port)
-	g := gateway.New(cluster, gateway.Config{Node: node, Terms: terms, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, KeepEvents: o.KeepEvents, Threshold: o.QuotaThreshold, Log: log})
+	g := gateway.New(cluster, gateway.Config{Node: node, Terms: terms, NewTerms: o.NewTerms, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, KeepEvents: o.KeepEvents, Threshold: o.QuotaThreshold, Log: log})
 	server := &diameter.Server{Node: node, Peers: o.Peer, Watchdog: o.Watchdog, Handle: g.Handle, Log: log}
 	if o.Monitor != "" {
 		if err := monitor(ctx, o.Monitor, g, server); err != nil {
@@ -132,14 +132,13 @@ func (o *options) run(ctx context.Context) error {
 	if listener, err = o.listen(); err != nil {
 		return err
 	}
+	go g.WatchTerms(ctx)
 	fmt.Printf("ready: %s listens on %v\n", node.Host, listener.Addr())
 
 	serving, disconnect := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() {
-		defer disconnect()
-		draining, cancel := context.WithTimeout(serving, drainTime)
-		defer cancel()
-		g.Drain(draining)
+		g.Drain()
+		disconnect()
 	})
 	server.Serve(serving, listener)
 	return nil
@@ -149,6 +148,9 @@ func (o *options) run(ctx context.Context) error {
 func awaitCluster(ctx context.Context, g *gateway.Gateway, log *slog.Logger) error {
 	for {
 		err := g.Check(ctx)
+		if err == nil {
+			err = g.CheckTerms(ctx)
+		}
 		if failure, ok := errors.AsType[*client.Error](err); !ok || !failure.Retryable {
 			return err
 		}

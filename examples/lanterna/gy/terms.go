@@ -28,7 +28,13 @@ func (g *ratingGroup) UnmarshalText(text []byte) error {
 }
 
 func (o *options) terms() (gateway.Terms, error) {
-	terms := gateway.Terms{Home: o.HomeMCC, Groups: map[uint32]credit.Unit{}, AcceptUndated: o.AcceptUndated}
+	terms := gateway.Terms{Groups: map[uint32]credit.Unit{}, AcceptUndated: o.AcceptUndated}
+	for _, code := range strings.Split(strings.Join(o.HomeMCC, ","), ",") { // An empty list is one empty code.
+		if code = strings.TrimSpace(code); !credit.IsCountryCode(code) {
+			return terms, fmt.Errorf("--home-mcc has %q, which is no mobile country code: give three digits for each, without the network's, as in 310,311", code)
+		}
+		terms.Home = append(terms.Home, code)
+	}
 	for _, g := range o.RatingGroup {
 		if unit, listed := terms.Groups[g.number]; listed && unit != g.unit {
 			return terms, fmt.Errorf("--rating-group gives group %d two services: keep one", g.number)

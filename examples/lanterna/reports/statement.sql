@@ -3,7 +3,7 @@
 --     rulebook feed --archive /mnt/archive --key 447700900001 > writes.jsonl
 --     sqlite3 -cmd "CREATE TABLE subscriber AS SELECT '447700900001' AS account" < statement.sql
 --
--- The running sum begins at zero with the feed. It lacks the opening money of an account that provision made up, which no line shows.
+-- Money from before the feed, or from provision, is the line "opening". It follows from the first balance that the feed shows.
 .bail on
 CREATE TABLE writes (line TEXT);
 .mode ascii
@@ -12,12 +12,35 @@ CREATE TABLE writes (line TEXT);
 .mode csv
 .headers on
 
-WITH moves AS (
-  SELECT line ->> 'index' AS "index", line ->> 'time' AS time, line ->> 'method' AS method,
-         iif(line ->> '$.args.account' = account,
-             coalesce(line ->> '$.reply.credited', 0) - coalesce(line ->> '$.reply.charged', 0) - coalesce(line ->> '$.reply.sent', 0), 0)
-         + iif(line ->> '$.args.to' = account, line ->> '$.reply.sent', 0) AS amount
-  FROM writes, subscriber
+WITH calls AS (
+  -- A request that names only a SIM touches that first, and then its account.
+  SELECT line, line -> 'reply' AS reply,
+         iif(line ->> '$.args.account' GLOB 'imsi:*' AND line ->> 'method' = 'credit_control',
+             coalesce(line ->> '$.keys[1]', line ->> '$.keys[0]'), line ->> '$.args.account') AS payer
+  FROM writes
   WHERE line ->> 'outcome' = 'ok'
+), moves ("index", place, time, method, amount, balance) AS (
+  -- A line's timers and jobs come before its call, and count whatever became of that.
+  SELECT line ->> 'index', step.key, step.value ->> 'time', event.value ->> 'name',
+         iif(event.value ->> 'name' = 'goodwill', 1, -1) * (event.value ->> '$.value.amount'), event.value ->> '$.value.balance'
+  FROM writes, subscriber, json_each(line, '$.steps') AS step, json_each(step.value, '$.events') AS event
+  WHERE step.value ->> 'key' = account AND event.value ->> 'name' IN ('renewed', 'credit_expired', 'goodwill')
+  UNION ALL
+  SELECT line ->> 'index', 1e9, line ->> 'time', line ->> 'method',
+         coalesce(reply ->> 'credited', 0) - coalesce(reply ->> 'charged', 0) - coalesce(reply ->> 'sent', 0), reply ->> 'balance'
+  FROM calls, subscriber
+  WHERE payer = account
+  UNION ALL
+  SELECT line ->> 'index', 1e9, line ->> 'time', line ->> 'method', reply ->> 'sent', NULL
+  FROM calls, subscriber
+  WHERE line ->> '$.args.to' = account
+), opening AS (
+  SELECT NULL, NULL, NULL, 'opening', balance - sum(amount) OVER (ORDER BY "index", place), NULL
+  FROM moves
+  ORDER BY balance IS NULL, "index", place
+  LIMIT 1
 )
-SELECT *, sum(amount) OVER (ORDER BY "index") AS running FROM moves WHERE amount != 0 ORDER BY "index";
+SELECT "index", time, method, amount, sum(amount) OVER (ORDER BY "index", place) AS running
+FROM (SELECT * FROM moves UNION ALL SELECT * FROM opening)
+WHERE amount != 0
+ORDER BY "index", place;

@@ -14,4 +14,5 @@ CREATE TABLE accounts (line TEXT);
 -- Layout 1 stores millionths. Later ones store billionths, and have the field "rollover".
 SELECT count(*) AS accounts,
        sum((line ->> '$.record.balance') / iif(line -> '$.record.rollover' IS NULL, 1, 1000)) AS money
-FROM accounts;
+FROM accounts
+WHERE line ->> 'record' IS NOT NULL; -- A SIM has a line too.

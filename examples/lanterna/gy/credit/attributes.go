@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/fiorix/go-diameter/v4/diam/avp"
@@ -49,6 +48,13 @@ var (
 		Seconds: diameter.Define(0, avp.CCTime, diameter.Uint32),
 	}
 
+	money       = diameter.Define(0, avp.CCMoney, diameter.Grouped)
+	unitValue   = diameter.Define(0, avp.UnitValue, diameter.Grouped)
+	valueDigits = diameter.Define(0, avp.ValueDigits, diameter.Uint64)
+	// A Failed-AVP repeats these.
+	_ = diameter.Define(0, avp.Exponent, diameter.Uint32)
+	_ = diameter.Define(0, avp.CurrencyCode, diameter.Uint32)
+
 	// These are 3GPP's. They go without the M flag, so that a client which knows only the RFC ignores them.
 	thresholds = [...]diameter.Attribute{
 		Octets:  diameter.DefineOptional(diameter.Vendor3GPP, avp.VolumeQuotaThreshold, diameter.Uint32),
@@ -77,88 +83,6 @@ const (
 	UserUnknown   = 5030
 	RatingFailed  = 5031
 )
-
-// A Unit is what a service is measured in.
-type Unit uint8
-
-// The units.
-const (
-	Octets Unit = iota
-	Events      // CC-Service-Specific-Units
-	Seconds
-)
-
-// Units is an amount in any of the units. The zero value names none, and that differs from an amount of 0.
-type Units struct {
-	amounts [len(counters)]int64
-	named   [len(counters)]bool
-}
-
-// Amount returns n of one unit.
-func Amount(n int64, unit Unit) (u Units) {
-	u.add(uint64(n), unit)
-	return u
-}
-
-// Of returns the amount in one unit.
-func (u Units) Of(unit Unit) int64 { return u.amounts[unit] }
-
-// Names reports whether a unit was mentioned at all.
-func (u Units) Names(unit Unit) bool { return u.named[unit] }
-
-// NamesOnlyOthersThan reports whether some unit was mentioned, and not this one.
-func (u Units) NamesOnlyOthersThan(unit Unit) bool { return u != Units{} && !u.named[unit] }
-
-// IsZero reports whether every amount is 0, whichever units were mentioned.
-func (u Units) IsZero() bool { return u.amounts == Units{}.amounts }
-
-func (u *Units) add(n uint64, unit Unit) {
-	u.amounts[unit], u.named[unit] = int64(sum(uint64(u.amounts[unit]), n)), true
-}
-
-// sum stops at the largest int64, so that an absurd report stays absurd and does not wrap round.
-func sum(a, b uint64) uint64 {
-	return min(min(a, math.MaxInt64)+min(b, math.MaxInt64), math.MaxInt64)
-}
-
-// readUnits adds up every group of an attribute. Some gateways count octets in each direction, and give no total.
-// Others give both, perhaps in separate groups, and those are the same octets, unless they lie on different sides of a change of tariff.
-func readUnits(avps diameter.AVPs, a diameter.Attribute) (u Units) {
-	var directed uint64
-	var sides [3]struct{ total, directed uint64 } // before, after, and indeterminate
-	for v := range avps.All(a) {
-		group := v.Members()
-		for unit, counter := range counters {
-			if group.Has(counter) {
-				u.add(group.Number(counter), Unit(unit))
-			}
-		}
-		both := sum(group.Number(inputOctets), group.Number(outputOctets))
-		if group.Has(inputOctets) || group.Has(outputOctets) {
-			directed, u.named[Octets] = sum(directed, both), true
-		}
-		if group.Has(tariffChange) {
-			side := &sides[min(group.Number(tariffChange), 2)]
-			side.total, side.directed = sum(side.total, group.Number(counters[Octets])), sum(side.directed, both)
-		}
-	}
-	var bySide uint64
-	for _, side := range sides {
-		bySide = sum(bySide, max(side.total, side.directed))
-	}
-	u.amounts[Octets] = max(u.amounts[Octets], int64(directed), int64(bySide))
-	return u
-}
-
-func (u Units) as(a diameter.Attribute) diameter.AVP {
-	members := make(diameter.AVPs, 0, 64)
-	for unit, counter := range counters {
-		if u.named[unit] {
-			members = append(members, counter.Number(uint64(u.amounts[unit]))...)
-		}
-	}
-	return a.GroupOf(members)
-}
 
 // A Label says which service an entry of a message is about.
 type Label struct {

@@ -1,9 +1,6 @@
 package credit
 
 import (
-	"cmp"
-	"strings"
-
 	"github.com/fiorix/go-diameter/v4/diam"
 
 	"example.com/rulebook/examples/lanterna/gy/diameter"
@@ -32,13 +29,6 @@ const (
 	PacketData = "32251@3gpp.org"
 	IMS        = "32260@3gpp.org"
 	SMS        = "32274@3gpp.org"
-)
-
-// The values of Subscription-Id-Type that are read.
-const (
-	e164   = 0
-	imsi   = 1
-	sipURI = 2
 )
 
 // maxKept bounds the bytes of a request that are read and not skipped, since they stay in memory until it is answered.
@@ -81,10 +71,8 @@ func ReadRequest(m *diameter.Message) (Request, *Answer) {
 		Session:      avps.Text(diameter.SessionID),
 		Kind:         Kind(avps.Number(requestType)),
 		Number:       uint32(avps.Number(requestNumber)),
-		Subscriber:   phoneNumber(avps),
-		IMSI:         imsiIn(avps),
 		Context:      avps.Text(serviceContext),
-		Network:      cmp.Or(avps.Group(serviceInformation).Group(psInformation).Text(servingNetwork), avps.Text(servingNetwork)),
+		Network:      string(networkIn(avps).Data()),
 		Made:         unixTime(uint32(avps.Number(eventTimestamp))),
 		WantsReceipt: avps.Number(receiptWanted) != 0,
 		Long:         m.Len() > maxKept,
@@ -100,8 +88,22 @@ func ReadRequest(m *diameter.Message) (Request, *Answer) {
 		bare.source = avps.Find(requestedUnits).Or(avps.Find(usedUnits)).Or(Amount(0, Events).as(requestedUnits)) // the last is an example of what is missing
 		r.Services = append(r.Services, bare)
 	}
-	return r, r.refusal(m, besideServices)
+	if refusal := r.refusal(m, besideServices); refusal != nil {
+		return r, refusal
+	}
+	refusal := r.readSubscriber(avps)
+	return r, refusal
 }
+
+func networkIn(avps diameter.AVPs) diameter.AVP {
+	if v := avps.Group(serviceInformation).Group(psInformation).Find(servingNetwork); len(v.Data()) > 0 {
+		return v
+	}
+	return avps.Find(servingNetwork)
+}
+
+// IsCountryCode reports whether text has the form of a mobile country code, with which a Network begins.
+func IsCountryCode(text string) bool { return len(text) == 3 && allDigits(text) }
 
 // ntpEra is how many seconds before 1970 Diameter's clock began.
 const ntpEra = 2_208_988_800
@@ -141,6 +143,11 @@ func (r *Request) refusal(m *diameter.Message, besideServices int) *Answer {
 		return &Answer{Result: diam.InvalidAVPValue, Reason: "there is no such CC-Request-Type", failed: avps.Find(requestType)}
 	case r.Kind == Event && avps.Number(requestedAction) != directDebiting:
 		return &Answer{Result: diam.InvalidAVPValue, Reason: "an event may only ask for direct debiting", failed: avps.Find(requestedAction)}
+	case r.Network != "" && !IsCountryCode(r.Network[:min(3, len(r.Network))]):
+		return &Answer{Result: diam.InvalidAVPValue, Reason: "the 3GPP-SGSN-MCC-MNC must begin with three digits", failed: networkIn(avps)}
+	}
+	if extra := repeatedIn(avps); extra != nil {
+		return &Answer{Result: diam.AVPOccursTooManyTimes, Reason: "an AVP that may occur once is repeated", failed: extra}
 	}
 	return nil
 }
@@ -153,45 +160,6 @@ func RefuseDate(request *diameter.Message, reason string) *Answer {
 // RefuseUndated returns the answer to a request that lacks an Event-Timestamp.
 func RefuseUndated(reason string) *Answer {
 	return &Answer{Result: diam.MissingAVP, Reason: reason, failed: eventTimestamp.Number(0)}
-}
-
-// phoneNumber prefers an E.164 Subscription-Id, and otherwise takes the user of a SIP address.
-func phoneNumber(avps diameter.AVPs) (number string) {
-	for v := range avps.All(subscription) {
-		id := v.Members()
-		switch kind, data := id.Number(subscriptionType), id.Text(subscriptionData); {
-		case kind == e164 && id.Has(subscriptionType):
-			return strings.TrimPrefix(strings.TrimPrefix(data, "tel:"), "+")
-		case kind == sipURI && number == "":
-			number = numberIn(data)
-		}
-	}
-	return number
-}
-
-func imsiIn(avps diameter.AVPs) string {
-	for v := range avps.All(subscription) {
-		if id := v.Members(); id.Number(subscriptionType) == imsi {
-			return id.Text(subscriptionData)
-		}
-	}
-	return ""
-}
-
-// numberIn returns the number in an address such as sip:+447700900001@example.net, or else "".
-func numberIn(uri string) string {
-	_, user, _ := strings.Cut(uri, ":")
-	if end := strings.IndexAny(user, "@;"); end >= 0 {
-		user = user[:end]
-	}
-	if user = strings.TrimPrefix(user, "+"); strings.Trim(user, "0123456789") != "" {
-		return ""
-	}
-	return user
-}
-
-func subscriber(kind uint64, data string) diameter.AVP {
-	return subscription.Group(subscriptionType.Number(kind), subscriptionData.Text(data))
 }
 
 // Message writes the request, as a client would send it to a server in its own realm.

@@ -15,8 +15,8 @@ import (
 // The reasons for which the gateway itself refuses a service.
 const (
 	noUnit          = "no_unit"           // neither its rating group nor the Service-Context-Id has one
-	otherUnit       = "other_unit"        // it asks for, or reports, only units that are not its own
-	badUnits        = "bad_units"         // an absurd amount, or an event's lack of one
+	otherUnit       = "other_unit"        // it has an amount of money, or asks for or reports only units that are not its own
+	badUnits        = "bad_units"         // an absurd or unclear amount, or an event's lack of one
 	ambiguousQuota  = "ambiguous_quota"   // an event has units beside its groups; the rules give this reason too
 	tooManyServices = "too_many_services" // the request has more than the rules can grant to
 	grantExpired    = "grant_expired"     // the answer is older than its grant could be

@@ -14,6 +14,7 @@ type metrics struct {
 	waits              prometheus.Histogram
 	resends, abandoned prometheus.Counter
 	pending            prometheus.GaugeFunc
+	termsDiffer        prometheus.Gauge
 }
 
 func newMetrics(pending func() int) *metrics {
@@ -30,6 +31,9 @@ func newMetrics(pending func() int) *metrics {
 		abandoned: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "gy_unanswered_total", Help: "Requests left unanswered because their outcome stayed unknown.",
 		}),
+		termsDiffer: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "gy_terms_differ", Help: "1 while another gateway has another --home-mcc or --rating-group.",
+		}),
 		pending: prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "gy_pending_requests", Help: "Requests that wait for the cluster.",
 		}, func() float64 { return float64(pending()) }),
@@ -44,5 +48,5 @@ func (m *metrics) answered(kind credit.Kind, result uint32, wait time.Duration) 
 // Metrics returns the gateway's collectors, for a registry.
 func (g *Gateway) Metrics() []prometheus.Collector {
 	m := g.metrics
-	return []prometheus.Collector{m.answers, m.waits, m.resends, m.abandoned, m.pending}
+	return []prometheus.Collector{m.answers, m.waits, m.resends, m.abandoned, m.pending, m.termsDiffer}
 }

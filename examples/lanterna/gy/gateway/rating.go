@@ -53,39 +53,57 @@ func (t *Terms) rateReport(context string, s *credit.Service) rating {
 	}
 	r := rating{unit: unit, used: s.Used.Of(unit)}
 	switch {
-	case r.used > services[unit].most:
+	case r.used > services[unit].most, s.Used.IsUnclear(unit):
 		r.refusal = badUnits
-	case s.Asks && s.Requested.NamesOnlyOthersThan(unit):
+	case hasMoney(s), s.Requested.NamesOnlyOthersThan(unit):
+		r.refusal = otherUnit
+	case s.Used.NamesOnlyOthersThan(unit) && !s.Used.IsZero(): // 2001 would say that it was charged
 		r.refusal = otherUnit
 	case s.Asks:
 		r.want = min(cmp.Or(s.Requested.Of(unit), services[unit].usual), services[unit].most)
-	case s.Used.NamesOnlyOthersThan(unit) && !s.Used.IsZero(): // 2001 would say that it was charged
-		r.refusal = otherUnit
 	}
 	return r
 }
 
-// rateEvent rates a service of an event. That is paid at once and has no report to agree with, so it may name any unit.
+// hasMoney reports whether the peer has put its own price on a service, which the tariff would not charge.
+func hasMoney(s *credit.Service) bool {
+	return s.Requested.Of(credit.Money) > 0 || s.Used.Of(credit.Money) > 0
+}
+
+// rateEvent rates a service of an event, whose amount may be given as requested or as used.
 func (t *Terms) rateEvent(context string, s *credit.Service) rating {
-	named := func(unit credit.Unit) bool { return s.Requested.Names(unit) || s.Used.Names(unit) }
-	unit, known := t.configuredUnit(context, s.Group())
-	if !known || !named(unit) {
-		for other := range credit.Unit(len(services)) {
-			if named(other) {
-				unit, known = other, true
-				break
-			}
-		}
+	unit, refusal := t.eventUnit(context, s)
+	if refusal != "" {
+		return rating{refusal: refusal}
 	}
-	if !known {
-		return rating{refusal: noUnit}
-	}
-	r := rating{unit: unit, want: cmp.Or(s.Requested.Of(unit), s.Used.Of(unit))}
-	if unit == credit.Events && !named(unit) {
+	used := s.Used.Of(unit)
+	r := rating{unit: unit, want: cmp.Or(s.Requested.Of(unit), used)}
+	if unit == credit.Events && s.Requested == (credit.Units{}) && s.Used == (credit.Units{}) {
 		r.want = 1
 	}
-	if r.want == 0 || r.want > services[unit].most {
+	if r.want == 0 || r.want > services[unit].most || used != 0 && used != r.want || s.Requested.IsUnclear(unit) || s.Used.IsUnclear(unit) {
 		r.refusal = badUnits
 	}
 	return r
+}
+
+// eventUnit returns a service's own unit, or else the only one in which it has an amount: an event has no grant to agree with.
+func (t *Terms) eventUnit(context string, s *credit.Service) (_ credit.Unit, refusal string) {
+	counted := make([]credit.Unit, 0, len(services))
+	for unit := range credit.Unit(len(services)) {
+		if s.Requested.Of(unit) > 0 || s.Used.Of(unit) > 0 {
+			counted = append(counted, unit)
+		}
+	}
+	switch own, known := t.configuredUnit(context, s.Group()); {
+	case hasMoney(s):
+		return 0, otherUnit
+	case known && (s.Requested.Names(own) || s.Used.Names(own) || len(counted) == 0):
+		return own, ""
+	case len(counted) == 1:
+		return counted[0], ""
+	case known:
+		return 0, otherUnit
+	}
+	return 0, noUnit
 }

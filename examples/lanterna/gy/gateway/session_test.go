@@ -20,6 +20,7 @@ type session struct {
 	*testing.T
 	book    *sdktest.Book
 	context string
+	later   uint32            // by how many seconds its requests are dated after noon
 	last    *diameter.Message // the latest answer
 }
 
@@ -46,6 +47,7 @@ func (s *session) send(kind credit.Kind, number uint32, avps ...*diam.AVP) credi
 	r, c, answer := translate(m)
 	if answer == nil {
 		c.args.Number, c.args.Kept = number, 300
+		c.args.Made += s.later
 		ran := s.book.Call(method, c.args)
 		var reply tariff.Credit
 		ran.Reply.Decode(&reply)
