@@ -65,7 +65,7 @@ func readSheet(path string, row *schema.Type, replaced *sheet.Sheet) (s *sheet.S
 	if err = checkText(file); err == nil {
 		s, unused, err = sheet.Read(file, row)
 	}
-	if err == nil && replaced.Len() > 0 && replaced.KeyAmong(unused) {
+	if err == nil && replaced.Len() > 0 && replaced.KeyHasMoved(s, unused) {
 		err = fmt.Errorf("its first column is %s, and the sheet's keys are in %s; put that column first", s.KeyColumn, replaced.KeyColumn)
 	}
 	if err != nil {

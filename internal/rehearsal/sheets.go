@@ -27,6 +27,9 @@ func compareSheets(active, next *sandbox.Program) (sheets []plan.Sheet) {
 }
 
 func listChanges(s *plan.Sheet, before, after *sheet.Sheet, room int) {
+	if before.Len() > 0 && after.Len() > 0 && !before.SameKey(after) {
+		s.KeyBefore, s.KeyAfter = before.KeyColumn, after.KeyColumn
+	}
 	const kinds = 3
 	taken := map[*plan.SheetRows]int{}
 	for c := range sheet.Changes(before, after) {

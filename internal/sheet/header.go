@@ -1,9 +1,10 @@
 package sheet
 
 import (
-	"encoding/csv"
+	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -11,45 +12,9 @@ import (
 	"example.com/rulebook/internal/schema"
 )
 
-// A grid reads a file's rows, and numbers them as a spreadsheet would.
-type grid struct {
-	*csv.Reader
-	number int // of the last row
-	width  int // its cells, empty ones included
-	breaks int // line breaks inside the cells so far
-}
-
-func newGrid(file string, separator rune) *grid {
-	r := csv.NewReader(strings.NewReader(file))
-	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = separator, -1, separator != '\t'
-	return &grid{Reader: r}
-}
-
-// next returns the next row that is not empty, without the empty cells at its end.
-func (g *grid) next() (cells []string, err error) {
-	for len(cells) == 0 {
-		cells, err = g.Read()
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, fmt.Errorf(`row %d: a quotation mark is out of place or never closed; put its cell between quotes, and write it as ""`, bad.StartLine-g.breaks)
-		} else if err != nil {
-			return nil, err
-		}
-		line, _ := g.FieldPos(0)
-		g.number, g.width = line-g.breaks, len(cells)
-		for i, cell := range cells {
-			g.breaks += strings.Count(cell, "\n")
-			cells[i] = unshield(cell)
-		}
-		for len(cells) > 0 && cells[len(cells)-1] == "" {
-			cells = cells[:len(cells)-1]
-		}
-	}
-	return cells, nil
-}
-
 // A header is the row that names the columns.
 type header struct {
-	*grid    // which has read it
+	grid     // which has read it
 	headings []string
 	width    int
 	key      int   // the first column that has a heading
@@ -59,32 +24,59 @@ type header struct {
 // headerWithin is how many rows, empty ones aside, are searched for the header.
 const headerWithin = 50
 
-// findHeader finds the first row that names every field, and so the separator too.
+// findHeader finds the first row that names every field, and so the separator too. A row of one cell is a title if a wider one does that.
 func findHeader(file string, row *schema.Type) (*header, error) {
 	names := []string{defaultKeyColumn} // Without a field, nothing else would tell the header from a title or a key.
 	if len(row.Fields) > 0 {
 		names = fieldNames(row)
 	}
-	grids := []*grid{newGrid(file, ','), newGrid(file, ';'), newGrid(file, '\t'), newGrid(file, '|')}
+	grids := gridsOf(file)
 	nearest, mostNamed := fmt.Errorf("row 1: neither it nor a row near it names the columns; begin with a header such as %q", exampleHeader(row)), 1
+	var lone *header
 	for range headerWithin {
 		for _, g := range grids {
-			headings, _ := g.next() // A title may be malformed, and any row may be with the wrong separator.
-			h := &header{grid: g, headings: headings, width: g.width, key: slices.IndexFunc(headings, func(text string) bool { return text != "" })}
+			h := nextAsHeader(g)
 			named, err := h.match(names)
 			if err == nil {
 				err = h.checkKey(row)
 			}
-			if err == nil {
+			switch {
+			case err == nil && (len(row.Fields) == 0 || h.key+1 < len(h.headings)):
 				h.columns = h.columns[:len(row.Fields)]
 				return h, nil
-			}
-			if named >= mostNamed {
+			case err == nil:
+				lone = cmp.Or(lone, h)
+			case named >= mostNamed:
 				nearest, mostNamed = fmt.Errorf("row %d: %w", g.number, err), named
 			}
 		}
 	}
-	return nil, nearest
+	if len(row.Fields) == 0 {
+		lone = aboveNumbers(file)
+	}
+	if lone == nil {
+		return nil, nearest
+	}
+	return lone, nil
+}
+
+// nextAsHeader reads a row. The header goes on from there by itself.
+func nextAsHeader(g *grid) *header {
+	headings, _ := g.next() // A title may be malformed, and any row may be with the wrong separator.
+	return &header{grid: *g, headings: headings, width: len(g.written), key: slices.IndexFunc(headings, func(text string) bool { return text != "" })}
+}
+
+var wordsForm, phoneForm = regexp.MustCompile(`^\pL[\pL _.-]*$`), regexp.MustCompile(`^\+?\d+$`)
+
+// aboveNumbers finds the header of a list of numbers: a first row of words. In a list of words, nothing would tell that from a key.
+func aboveNumbers(file string) *header {
+	for _, g := range gridsOf(file) {
+		h := nextAsHeader(g)
+		if below, _ := g.next(); h.key >= 0 && wordsForm.MatchString(h.headings[h.key]) && phoneForm.MatchString(cellAt(below, h.key)) {
+			return h
+		}
+	}
+	return nil
 }
 
 func fieldNames(row *schema.Type) (names []string) {
@@ -139,6 +131,15 @@ func fold(name string) string {
 		}
 		return unicode.ToLower(r)
 	}, name)
+}
+
+// isRepeatedIn reports whether a row has the same headings, however it spells or orders them.
+func (h *header) isRepeatedIn(cells []string) bool {
+	return !allDigits(cells[h.key]) && findHeading(cells, h.headings[h.key]) >= 0 && h.fieldsAreNamedIn(cells)
+}
+
+func (h *header) fieldsAreNamedIn(cells []string) bool {
+	return !slices.ContainsFunc(h.columns, func(column int) bool { return findHeading(cells, h.headings[column]) < 0 })
 }
 
 // unused returns the headings that are neither the key's nor a field's.

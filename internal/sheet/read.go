@@ -10,15 +10,18 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/unicode/norm"
+
 	"example.com/rulebook/internal/schema"
 )
 
 // A line is a row of a file.
 type line struct {
-	number int
-	key    string
-	cells  []string
-	value  []byte
+	number  int
+	key     string
+	cells   []string
+	written []string // those cells with their quotes and guards
+	value   []byte
 }
 
 // Read makes a sheet from the text of a CSV file, and returns the headings of the columns that it left out.
@@ -33,6 +36,9 @@ func Read(file []byte, row *schema.Type) (s *Sheet, unused []string, err error) 
 		return nil, nil, fmt.Errorf("row %d: the first heading takes over %d bytes", h.number, MaxKeyBytes)
 	}
 	lines, err := h.readLines()
+	if err == nil {
+		err = cmp.Or(h.checkTitle(lines, row), checkSums(lines), h.checkCommas(lines, row))
+	}
 	if err == nil {
 		err = h.packLines(lines, row)
 	}
@@ -60,7 +66,7 @@ func (h *header) readLines() (lines []line, err error) {
 		cells, err := h.next()
 		switch {
 		case err == io.EOF:
-			return lines, checkFooter(lines)
+			return lines, nil
 		case err != nil:
 			return nil, err
 		case len(lines) == MaxRows:
@@ -69,7 +75,7 @@ func (h *header) readLines() (lines []line, err error) {
 		if err := h.checkCells(cells); err != nil {
 			return nil, fmt.Errorf("row %d: %w", h.number, err)
 		}
-		lines = append(lines, line{number: h.number, key: cells[h.key], cells: cells})
+		lines = append(lines, line{number: h.number, key: cells[h.key], cells: cells, written: h.written})
 	}
 }
 
@@ -78,18 +84,25 @@ var roundedKey = regexp.MustCompile(`^\d([.,]\d+[eE]\+?|[eE]\+)\d+$`)
 func (h *header) checkCells(cells []string) error {
 	for i, cell := range cells {
 		if cell != "" && cellAt(h.headings, i) == "" {
-			return fmt.Errorf("column %d holds %.40q, and has no heading; give it one, or put quotes around a cell that holds a %q", i+1, cell, h.Comma)
+			return fmt.Errorf("column %d holds %.40q, and has no heading; give it one, or put quotes around a cell that holds a %q", i+1, cell, h.separator)
+		}
+		if (i == h.key || slices.Contains(h.columns, i)) && strings.Contains(cell, "\uFFFD") {
+			return fmt.Errorf("column %d holds %.40q, in which a character was lost when its encoding was changed; type it again", i+1, cell)
 		}
 	}
 	switch key := cellAt(cells, h.key); {
-	case h.Comma == ',' && h.grid.width > h.width:
+	case h.separator == ',' && len(h.written) > h.width:
 		return errors.New("it has more cells than the header, so a comma may have split a number; put quotes around such a cell, or remove the spare comma")
 	case key == "":
 		return errors.New("its key is empty")
 	case len(key) > MaxKeyBytes:
 		return fmt.Errorf("its key takes %d bytes, and the limit is %d", len(key), MaxKeyBytes)
-	case slices.Equal(cells, h.headings):
+	case h.isRepeatedIn(cells):
 		return errors.New("it repeats the header; remove it")
+	case len(h.written) == 1 && slices.ContainsFunc(h.columns, func(column int) bool { return column > 0 }):
+		return fmt.Errorf("it has only %.40q, and no %q; remove it, or add its other cells", key, h.separator)
+	case !norm.NFC.IsNormalString(key):
+		return fmt.Errorf("its key is %+q, which looks like %+q and would not match it; type it again", key, norm.NFC.String(key))
 	case strings.TrimFunc(key, isInvisible) != key:
 		return fmt.Errorf("its key is %+q, with an invisible character at one end; type it again", key)
 	case strings.ContainsAny(key, "eE") && roundedKey.MatchString(key):
@@ -107,21 +120,6 @@ func cellAt(cells []string, column int) string {
 	return cells[column]
 }
 
-// checkFooter refuses a last row that sums up the others.
-func checkFooter(lines []line) error {
-	if len(lines) == 0 || namesSum(lines[0].key) {
-		return nil
-	}
-	if last := lines[len(lines)-1]; namesSum(last.key) {
-		return fmt.Errorf("row %d: %q looks like a sum of the rows above it; remove it, or move it up if it is a key", last.number, last.key)
-	}
-	return nil
-}
-
-func namesSum(key string) bool {
-	return slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, fold(strings.TrimSuffix(key, ":")))
-}
-
 func (h *header) packLines(lines []line, row *schema.Type) (err error) {
 	cells, texts, mark := newCells(row), make([]string, len(row.Fields)), h.decimalMark(lines, row)
 	var value []byte
@@ -133,7 +131,7 @@ func (h *header) packLines(lines []line, row *schema.Type) (err error) {
 		if value, err = cells.pack(value[:0], texts, mark); err != nil {
 			return fmt.Errorf("row %d: %w", l.number, err)
 		}
-		l.value, l.cells = slices.Clone(value), nil
+		l.value, l.cells, l.written = slices.Clone(value), nil, nil
 	}
 	return nil
 }

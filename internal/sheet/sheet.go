@@ -133,8 +133,13 @@ func (s *Sheet) Len() int {
 	return s.count
 }
 
-// KeyAmong reports whether any of some headings is that of the key's column.
-func (s *Sheet) KeyAmong(headings []string) bool { return findHeading(headings, s.KeyColumn) >= 0 }
+// SameKey reports whether two sheets' key columns have one heading.
+func (s *Sheet) SameKey(other *Sheet) bool { return fold(s.KeyColumn) == fold(other.KeyColumn) }
+
+// KeyHasMoved reports whether next's file, which had these unused headings, has the key's column in another place than first.
+func (s *Sheet) KeyHasMoved(next *Sheet, unused []string) bool {
+	return findHeading(unused, s.KeyColumn) >= 0 || !s.SameKey(next) && findHeading(fieldNames(next.Row), s.KeyColumn) >= 0
+}
 
 // Get returns the packed row with this key.
 func (s *Sheet) Get(key []byte) (value []byte, found bool) {

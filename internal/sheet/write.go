@@ -39,6 +39,9 @@ func (s *Sheet) CSV() []byte {
 			} else if n, _ := splitNumber(texts[1+i]); n.doubtful {
 				texts[1+i] += "0"
 			}
+			if f.Type.Kind == schema.String && allDigits(texts[1+i]) && slices.Contains(texts[1:1+i], "0") { // or it might be that number's fraction
+				texts[1+i] = "'" + texts[1+i]
+			}
 		}
 		write()
 	}

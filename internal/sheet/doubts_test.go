@@ -1,0 +1,65 @@
+package sheet
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAFileIsReadAsItsAuthorMeant(t *testing.T) {
+	for _, c := range []struct{ fields, file, want string }{
+		{"zone string", "Zone\ncountry;zone\nFR;europe\n", "country,zone\nFR,europe\n"},
+		{"zone string", "Zone,\ncountry,zone\nFR,europe\n", "country,zone\nFR,europe\n"},
+		{"zone string", "Zone\neurope\n", "zone\neurope\n"},
+		{"zone string", "country,zone\nFR,zone\n", "country,zone\nFR,zone\n"},
+		{"price int64", "prefix,price\r\n=\"0044\",7\r\n", "prefix,price\n'0044,7\n"},
+		{"price int64", "prefix\tprice\n=\"0044\"\t7\n", "prefix,price\n'0044,7\n"},
+		{"price int64", "prefix , price\n\"0044\" , \"7\" \n", "prefix,price\n'0044,7\n"},
+		{"price int64", "prefix,price,id\n33,2,4\n44,0,5\n", "prefix,price\n33,2\n44,0\n"},
+		{"price int64,note string", "prefix,price,note\n44,0,\"5\"\n", "prefix,price,note\n44,0,'5\n"},
+		{"value int64", "name,value\nfee,1\nmax,2\nmin,3\n", "name,value\nfee,1\nmax,2\nmin,3\n"},
+		{"", "Barred number;why\n0900;fraud\n118\n", "barred_number\n'0900\n118\n"},
+	} {
+		s := read(t, c.file, fieldsIn(c.fields)...)
+		if got := string(s.CSV()); got != c.want {
+			t.Errorf("%q gives %q", c.file, got)
+		}
+		readsBack(t, s)
+	}
+}
+
+func fieldsIn(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
+}
+
+func TestARowThatIsMeantOtherwiseIsRefused(t *testing.T) {
+	const zones, prices = "country,zone\nFR,europe\n", "prefix,price,note\n33,12,France\n"
+	for _, c := range []struct{ fields, file, want string }{
+		{"zone string", "Sorted by,Zone\n" + zones, "row 2: it names the columns"},
+		{"zone string", "Sorted by,Zone\ncountry;zone\n", `row 2: it has only "country;zone"`},
+		{"zone string", zones + "Exported today\n", `row 3: it has only "Exported today"`},
+		{"zone string", zones + "(1 row),\n", `row 3: "(1 row)" looks like a sum`},
+		{"zone string", zones + "Zone,COUNTRY\n", "row 3: it repeats the header"},
+		{"zone string", zones + "Re\u0301union,world\n", `row 3: its key is "Re\u0301union", which looks like`},
+		{"zone string", zones + "R\uFFFDunion,world\n", "row 3: column 1 holds"},
+		{"price int64", "place,price\nParis,1\nTotal,1\nAverage,1\nMax,1\n", `row 3: "Total" looks like a sum`},
+		{"price float64", prices + "Subtotal,12,\n44,1,\n", `row 3: "Subtotal" looks like a sum`},
+		{"price float64", prices + "44,0,5\n", "row 3: 0,5 may be one number"},
+		{"price float64,note string", prices + "34,2\n44,1,5\n", "row 4: 1,5 may be one number"},
+		{"", "0900\n118\n", "row 1: neither it nor a row near it names the columns"},
+		{"", "FR\nDE\n", "row 1: neither it nor a row near it names the columns"},
+	} {
+		if _, _, err := Read([]byte(c.file), describe(t, fieldsIn(c.fields)...).Sheets[0].Row); err == nil || !strings.HasPrefix(err.Error(), c.want) {
+			t.Errorf("%q\n got %v\nwant %s", c.file, err, c.want)
+		}
+	}
+}
+
+func TestAKeyThatIsAFieldIsSeenToMove(t *testing.T) {
+	fields := []string{"prefix string", "price int64"}
+	active := read(t, "prefix,price\n44,10\n", fields...)
+	for file, want := range map[string]bool{"id,prefix,price\n1,44,10\n": true, "PREFIX,price\n44,10\n": false} {
+		if got := active.KeyHasMoved(read(t, file, fields...), nil); got != want {
+			t.Errorf("%q gives %v", file, got)
+		}
+	}
+}
