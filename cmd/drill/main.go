@@ -170,9 +170,10 @@ type runCommand struct {
 	Source   string `placeholder:"DIR" help:"Build rulebook, the rules and the gateways from this checkout, such as an older release's, and not from the drill's own."`
 	// Timeout shows what impatient callers would get. It is off because a command that is given up may leave its account unchecked.
 	// Set it to measure overload as such callers see it. It gains no speed. See journal/surges-and-shares.md.
-	Timeout   time.Duration `placeholder:"TIME" help:"Have the Go clients give up a command after this long, such as 1s, and not a minute. That is then counted, and is no violation."`
-	Observers uint          `help:"Start this many observers too. Clients use them as they do voters."`
-	Cores     uint          `xor:"cores" placeholder:"N" help:"Pin each replica to N cores, as on a small machine. Needs taskset."`
+	Timeout        time.Duration `placeholder:"TIME" help:"Have the Go clients give up a command after this long, such as 1s, and not a minute."`
+	TimeoutPercent float64       `default:"1" help:"With --timeout, how many in a hundred commands may run out of it while a majority serves."`
+	Observers      uint          `help:"Start this many observers too. Clients use them as they do voters."`
+	Cores          uint          `xor:"cores" placeholder:"N" help:"Pin each replica to N cores, as on a small machine. Needs taskset."`
 	// SharedCores keeps the load from taking the replicas' cores. It is off because either side may then be short while the other idles.
 	// Set it to measure what a given number of cores can do. Its gain was not measured. See journal/the-gains-together.md.
 	SharedCores uint `xor:"cores" placeholder:"N" help:"Pin all replicas to the same N cores, and the drill to the rest. Needs taskset."`
@@ -188,7 +189,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	options := c.options(file)
 	debug.SetGCPercent(200) // the check makes much garbage, and each collection marks the whole model
-	options.Voters, options.Source, options.Timeout = c.Voters, c.Source, c.Timeout
+	options.Voters, options.Source, options.Timeout, options.TimeoutPercent = c.Voters, c.Source, c.Timeout, c.TimeoutPercent
 	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
 	options.Pinning = rig.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
 	options.Via = c.via(nil) // the drill starts its own gateways

@@ -72,7 +72,7 @@ func (c *revokeCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	answered := time.Now()
-	c.warnOfVoidOrders(ctx, connection, out)
+	c.warnOfVoidOrders(ctx, connection, report.Index, out)
 	report.Pending = c.unconfirmed(ctx, config, members).names()
 	awaited := report.Pending
 	// An observer that is cut off is on no replica's list of children.
@@ -126,13 +126,21 @@ func (c *revokeCommand) hasSigned(orders []status.Order) bool {
 }
 
 // warnOfVoidOrders repeats a replica's alarms if the name's orders were not all signed again. Those say what to do.
-func (c *revokeCommand) warnOfVoidOrders(ctx context.Context, connection *client.Client, out *output) {
+// Only a replica that serves, and has run the revocation, raises them. The revocation stands anyway, so it gives up quietly.
+func (c *revokeCommand) warnOfVoidOrders(ctx context.Context, connection *client.Client, revokedAt uint64, out *output) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
 	own, err := connection.Status(ctx, connection.Current())
-	if err != nil || !c.hasSigned(own.Orders) {
-		return
+	for err != nil || own.State != status.Serving || own.Index < revokedAt {
+		if pause(ctx, pollEvery) != nil {
+			return
+		}
+		own, err = connection.Status(ctx, connection.Current())
 	}
-	for _, alarm := range own.Alarms {
-		out.say("%s: ALARM: %s", own.Name, alarm)
+	if c.hasSigned(own.Orders) {
+		for _, alarm := range own.Alarms {
+			out.say("%s: ALARM: %s", own.Name, alarm)
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ func (d *drill) measure(ctx context.Context) error {
 	if err := d.history.Scan(ctx, func(r *history.Record) { tally.Add(r); d.checkAnswered(r) }); err != nil {
 		return err
 	}
+	d.checkTimeouts(tally.Commands)
 
 	whole := tally.Between(0, figures.Forever).All()
 	r.Commands, r.Unanswered, r.Refused, r.Shed = tally.Commands, tally.Unanswered, tally.Refused, tally.Shed
@@ -58,9 +59,20 @@ func (d *drill) measure(ctx context.Context) error {
 
 // checkAnswered requires an answer to every command that had a majority to serve it all its life, unless its caller dropped it.
 func (d *drill) checkAnswered(r *history.Record) {
-	if !r.Fate.Answered() && r.Fate != history.Shed && !d.ranOutOfTime(r) && !d.watch.OutageBetween(d.start.Add(r.Sent), d.start.Add(r.Done)) {
+	switch {
+	case r.Fate.Answered() || r.Fate == history.Shed || d.watch.OutageBetween(d.start.Add(r.Sent), d.start.Add(r.Done)):
+	case d.ranOutOfTime(r):
+		d.timedOut++
+	default:
 		d.violations.Addf("unanswered", "client %d got no answer (%s) from %v to %v, although a majority served throughout",
 			r.Client, r.Reason, report.Seconds(r.Sent), report.Seconds(r.Done))
+	}
+}
+
+// checkTimeouts bounds the share of all commands that a Timeout excuses.
+func (d *drill) checkTimeouts(commands int) {
+	if 100*float64(d.timedOut) > d.TimeoutPercent*float64(commands) {
+		d.violations.Addf("unanswered", "%d of %d commands ran out of time although a majority served, which is over %v%%", d.timedOut, commands, d.TimeoutPercent)
 	}
 }
 
@@ -75,11 +87,11 @@ func (d *drill) ranOutOfTime(r *history.Record) bool {
 	return false
 }
 
-// leastServed returns the worst of the windows in which any client was answered.
+// leastServed returns the worst of the windows in which any command was due or answered.
 func leastServed(windows []report.Window) report.Ratio {
 	least := report.Ratio(1)
 	for _, w := range windows {
-		if w.Answered > 0 {
+		if w.Commands > 0 || w.Answered > 0 {
 			least = min(least, w.LeastServed)
 		}
 	}

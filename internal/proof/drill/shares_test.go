@@ -55,7 +55,7 @@ func TestOneVoterIsCalledInGRPC(t *testing.T) {
 // The pause outlasts the load, so whatever is sent after it begins must run out of time.
 func TestCommandsThatRunOutOfTimeAreCounted(t *testing.T) {
 	file := brief(t, 4, workload.Event{Fault: workload.Pause, Target: workload.All, For: 8})
-	r, err := Run(t.Context(), Options{File: file, Voters: 1, Timeout: time.Second, Progress: t.Output()})
+	r, err := Run(t.Context(), Options{File: file, Voters: 1, Timeout: time.Second, TimeoutPercent: 100, Progress: t.Output()})
 	if err != nil {
 		t.Fatal(err)
 	}

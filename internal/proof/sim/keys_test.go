@@ -24,14 +24,16 @@ func init() {
 	// outlast-keys waits until every receipt so far has expired, so the audit must not send those commands again.
 	verbs["outlast-keys"] = func(s *story, _ line) {
 		s.runFor(10 * time.Minute)
-		s.forgetKeys()
+		s.forgetOldKeys()
 	}
 }
 
-// forgetKeys keeps the audit from sending any command so far again.
-func (s *story) forgetKeys() {
+// forgetOldKeys keeps the audit from sending again any command whose key has expired, or is about to.
+func (s *story) forgetOldKeys() {
 	for _, r := range s.requests {
-		r.ID = machine.ID{}
+		if s.now-r.sentAt > 4*time.Minute {
+			r.ID = machine.ID{}
+		}
 	}
 }
 

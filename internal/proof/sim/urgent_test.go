@@ -9,9 +9,15 @@ import (
 
 func TestAnOperatorsCommandsGoBeforeABacklog(t *testing.T) {
 	t.Parallel()
+	t.Run("at the leader", func(t *testing.T) { goBeforeABacklog(t, func(leader int) int { return leader }) })
+	t.Run("at a follower", func(t *testing.T) { goBeforeABacklog(t, func(leader int) int { return leader%7 + 1 }) })
+}
+
+func goBeforeABacklog(t *testing.T, doorFor func(leader int) int) {
 	const backlog = 20_000 // three times what the leader orders at once
 	atRest(t, 0, func(w *world) {
-		door := w.machines[w.lastLeader].boot.replica // so that no network changes their order
+		w.jitter = 0 // which would reorder the packets of one link, as TCP never does
+		door := w.machines[doorFor(w.lastLeader)].boot.replica
 		w.runFor(3 * time.Second)
 		before, index := door.Index(), map[string]uint64{}
 		submit := func(name string, c machine.Command) {

@@ -207,9 +207,7 @@ func (s *story) liveThrough(spell []outage, patience voters.Patience, total *dow
 		}
 	}
 	s.enact(spell, times[len(times)-1])
-	if s.now > 4*time.Minute { // The first keys are about to expire. The final balances still show any loss.
-		s.forgetKeys()
-	}
+	s.forgetOldKeys()
 	s.audit()
 	if total.spells++; waited > 0 {
 		total.waits++

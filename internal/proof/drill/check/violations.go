@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// shownOfEachKind bounds the list, since one wrong answer can lead to millions.
-const shownOfEachKind = 5
+// shownOfEachKind bounds the list, since one wrong answer can lead to millions. It is far above what an hour of separate faults gives.
+const shownOfEachKind = 1000
 
 // Violations lists broken promises. Any goroutine may use it.
 type Violations struct {
@@ -35,7 +35,7 @@ func (v *Violations) Addf(kind, format string, args ...any) {
 	}
 }
 
-// List returns the first few of each kind, and then how many more there were. It is never nil.
+// List returns them, and how many of each kind were beyond the bound. It is never nil.
 func (v *Violations) List() []string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
