@@ -98,6 +98,8 @@ func (m *Machine) accept(d *draft) error {
 	}
 	if d.advances {
 		m.receipts.KeepSequence(d.sequence, &m.undo.receipts)
+	}
+	if d.advances && d.Kind == Call {
 		m.recall.note(d.sequence.ID, d.sequence.Ran, d.fingerprint, &d.receipt)
 	}
 	m.advance(d.link)

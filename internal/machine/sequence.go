@@ -2,9 +2,11 @@ package machine
 
 import (
 	"errors"
+	"time"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/release"
 )
 
 // Position is how far a sequence of calls has got.
@@ -30,6 +32,9 @@ func (w *worker) carryOutInSequence(d *draft, s standpoint) error {
 	r := &d.receipt
 	switch d.class = kept.Long; {
 	case d.Kind == Ping:
+		if !w.claim(d, s, &q) {
+			break
+		}
 		var e encoder
 		e.uint64(q.Ran)
 		e.uint64(q.Declined)
@@ -43,7 +48,7 @@ func (w *worker) carryOutInSequence(d *draft, s standpoint) error {
 	case d.Deadline < d.time:
 		r.expire()
 	case q.Ran == 0 && !s.admits(d):
-		r.refuseForNow(protocol.ReceiptsFull, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", w.upgrades.quota(d.class))
+		w.refuseToBegin(d)
 	default:
 		if err := w.carryOut(d, s); err != nil || r.Outcome == Refused && r.Reason != protocol.Skipped {
 			return err
@@ -56,4 +61,23 @@ func (w *worker) carryOutInSequence(d *draft, s standpoint) error {
 		r.KeptUntil, d.sequence, d.advances = q.Until, q, true
 	}
 	return nil
+}
+
+// claim has a ping's id stand for its number, if that is above 1, unless the id stands for another. It reports false if it has refused the ping.
+// The number is kept as a position is, and for a day longer, so that it outlasts the sequence which its sender then begins.
+func (w *worker) claim(d *draft, s standpoint, q *kept.Sequence) bool {
+	switch {
+	case d.Sequence == 1 || !release.Claims.At(w.upgrades.level):
+	case q.Ran == 0 && !s.admits(d):
+		w.refuseToBegin(d)
+		return false
+	case q.Ran == 0 || q.Ran == d.Sequence:
+		q.Ran, q.Until = d.Sequence, kept.SequenceUntil(d.time+int64(24*time.Hour))
+		d.sequence, d.advances = *q, true
+	}
+	return true
+}
+
+func (w *worker) refuseToBegin(d *draft) {
+	d.receipt.refuseForNow(protocol.ReceiptsFull, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", w.upgrades.quota(d.class))
 }

@@ -142,3 +142,9 @@ const (
 	// JobsMarkFailures notes in an entry each job that has failed for it, and lets an operator retry the job there.
 	JobsMarkFailures Behaviour = 5
 )
+
+// Level 5: files of calls.
+const (
+	// Claims lets a ping tie an id to a number, as a file's key is tied to its calls. Before, it only asks for a position.
+	Claims Behaviour = 5
+)

@@ -102,3 +102,16 @@ func TestRepliesThatGrowNeverOverfillAReplica(t *testing.T) {
 		t.Errorf("%d answers came, and up to %d large ones were under way", heard, most)
 	}
 }
+
+func TestAKeyIsRefusedForOtherCalls(t *testing.T) {
+	b := newBank(t)
+	if _, err := b.runOf("add", "march", `{"amuont":1}`).Finish(t.Context()); err == nil {
+		t.Fatal("a misspelt line ran")
+	}
+	b.want("add", "march", one+ten, nil, 11)
+	for _, other := range []string{one, ten + one, one + one + ten} {
+		b.want("add", "march", other, ErrAmbiguous, 11)
+	}
+	b.want("add", "march", one+ten, nil, 11)
+	b.want("add", "april", ten+one, nil, 22)
+}
