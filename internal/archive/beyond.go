@@ -21,7 +21,18 @@ type Rest struct {
 
 // Beyond returns what the archive holds after a flaw in its log, and after the end of a replica's log of the same history, or nil.
 // It takes the position of that replica's snapshot too, which may lie within a segment.
+// It returns ErrPruned if the archive now begins after the flaw.
 func (a *Archive) Beyond(ctx context.Context, f *Flaw, history string, snapshot, end consensus.Position) (*Rest, error) {
+	rest, err := a.beyond(ctx, f, history, snapshot, end)
+	if flawed, inLog := parseSegmentName(f.Object); err == nil && inLog {
+		if err := a.unlessPruned(ctx, flawed, f); !isFlaw(err) {
+			return nil, err
+		}
+	}
+	return rest, err
+}
+
+func (a *Archive) beyond(ctx context.Context, f *Flaw, history string, snapshot, end consensus.Position) (*Rest, error) {
 	flawed, _ := parseSegmentName(f.Object)
 	for name, err := range a.list(ctx, logFolder, segmentName(max(flawed, 1)-1)) {
 		if err != nil {
@@ -47,7 +58,8 @@ func (a *Archive) Beyond(ctx context.Context, f *Flaw, history string, snapshot,
 	return nil, nil
 }
 
-// Run carries on a state that has reached After. It returns a flaw if the archive may hold still more.
+// Run carries on a state that has reached After. It returns a flaw if the archive may hold still more,
+// and ErrPruned if an archiver has overtaken it.
 func (r *Rest) Run(ctx context.Context, replay *node.Replay, emit node.Emit) (*Flaw, error) {
 	e, err := r.archive.extent(ctx)
 	if err != nil {
@@ -61,6 +73,7 @@ func (r *Rest) Run(ctx context.Context, replay *node.Replay, emit node.Emit) (*F
 			_, err = state.run(next, node.End, emit)
 		}
 		if err != nil {
+			err = r.archive.unlessPruned(ctx, r.first.Number, err)
 			break
 		}
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync"
@@ -40,5 +41,36 @@ func TestALoadListsAgainIfItsSnapshotIsPruned(t *testing.T) {
 	defer state.Close()
 	if state.Index() != last.Index || len(state.Passed) > 0 {
 		t.Errorf("it passed %v and gave index %d, want %d", state.Passed, state.Index(), last.Index)
+	}
+}
+
+// A reader takes a flaw for the archive's end, so one that is overtaken must be told something else.
+func TestNoReaderTakesPruningForAFlaw(t *testing.T) {
+	t.Parallel()
+	l, ctx := newLedger(t, "a"), t.Context()
+	logged, a := l.logged(t, 4), open(t, l.dir)
+	load := func() *State {
+		state, err := a.Load(ctx, node.End)
+		must(t, err)
+		t.Cleanup(state.Close)
+		return state
+	}
+	advancing, salvaged := load(), load()
+	flaw := &Flaw{Object: segmentName(1)}
+	rest, err := a.Beyond(ctx, flaw, logged[0].History, salvaged.Position(), salvaged.Position())
+	must(t, err)
+
+	k := l.keeperAt(t, a, logged[3])
+	k.Keep = 0
+	must(t, k.save(ctx, a, logged[3].Number))
+
+	ended := map[string]error{}
+	_, ended["Advance"] = advancing.Advance(ctx, node.End, nil)
+	_, ended["Beyond"] = a.Beyond(ctx, flaw, logged[0].History, salvaged.Position(), salvaged.Position())
+	_, ended["Run"] = rest.Run(ctx, salvaged.Replay, nil)
+	for reader, err := range ended {
+		if !errors.Is(err, ErrPruned) || isFlaw(err) {
+			t.Errorf("%s ended with %v, and a flaw: %v", reader, err, isFlaw(err))
+		}
 	}
 }

@@ -143,7 +143,7 @@ func firstNeeded(snapshots []Snapshot) uint64 {
 }
 
 // ErrPruned means that the archive has no flaw there, and that a reader should begin again.
-var ErrPruned = errors.New("an archiver has pruned that")
+var ErrPruned = errors.New("an archiver has meanwhile removed what was being read, since that is older than its --keep")
 
 // unlessPruned returns ErrPruned for a flaw that may come from an archiver's pruning, and otherwise the same error.
 // It takes the segment at which the reader began.

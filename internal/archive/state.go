@@ -180,7 +180,7 @@ func (a *Archive) readSnapshot(ctx context.Context, name string, s Snapshot, rat
 // Advance runs the log as far as a bound, or to its end, and reports whether it reached the bound. emit may be nil.
 // Unless the bound is node.End, the state cannot be advanced again. If the log ends, or has a flaw, before any seal
 // for the last commands, the state is given all the same, and Attested is below its index.
-// If an archiver has pruned the log that it needs, the error wraps ErrPruned as well as the *Flaw.
+// If an archiver has pruned the log that it needs, the error is ErrPruned, and no *Flaw.
 func (s *State) Advance(ctx context.Context, until node.Until, emit node.Emit) (reached bool, err error) {
 	e, err := s.archive.extent(ctx)
 	if err != nil {
@@ -193,25 +193,14 @@ func (s *State) Advance(ctx context.Context, until node.Until, emit node.Emit) (
 		if err == nil {
 			reached, err = s.run(next, until, emit)
 		}
-		if s.archive.unlessPruned(ctx, s.began, err) == ErrPruned {
-			return false, prunedError{err}
-		} else if err != nil {
-			return false, err
+		if err != nil {
+			return false, s.archive.unlessPruned(ctx, s.began, err)
 		}
 		if reached {
 			return true, s.confirm(ctx, e.last)
 		}
 	}
 	return false, e.checkEnd(s.Index())
-}
-
-// prunedError is a flaw that only a reader who was overtaken sees.
-type prunedError struct{ flaw error }
-
-func (p prunedError) Unwrap() []error { return []error{ErrPruned, p.flaw} }
-
-func (prunedError) Error() string {
-	return "an archiver has meanwhile removed the log that was being read, since that is older than its --keep"
 }
 
 // confirm checks a state that has reached its bound against the first seal that covers it, which comes later in the log.

@@ -48,9 +48,9 @@ func (c *exportCommand) Run(ctx context.Context, out *output) error {
 	if c.UntilTime != nil {
 		instant = c.UntilTime.UnixNano()
 	}
-	err := c.withState(ctx, out, func(state io.Reader) error {
+	err := c.withState(ctx, out, func(state io.Reader, endedAt int64) error {
 		return durable.OS.Create(c.File, 0o600, func(f *os.File) (err error) {
-			if report.Summary, err = export.Write(ctx, f, state, instant, export.CompressionOf(c.File)); err == nil {
+			if report.Summary, err = export.Write(ctx, f, state, max(instant, endedAt), export.CompressionOf(c.File)); err == nil {
 				report.Size, err = f.Seek(0, io.SeekCurrent)
 			}
 			return err
@@ -68,14 +68,15 @@ func (c *exportCommand) Run(ctx context.Context, out *output) error {
 }
 
 // withState gives use the state to export, and does so again if one replica fails and another may not.
-func (c *exportCommand) withState(ctx context.Context, out *output, use func(state io.Reader) error) error {
+// The state before a version comes with the time of that activation, since timers fell due until then.
+func (c *exportCommand) withState(ctx context.Context, out *output, use func(state io.Reader, endedAt int64) error) error {
 	useFile := func(file io.ReadCloser, rate quota) error {
 		defer file.Close()
 		_, state, err := storage.ReadSnapshotFile(archive.Paced(ctx, file, int64(rate)))
 		if err != nil {
 			return err
 		}
-		return use(state)
+		return use(state, 0)
 	}
 	switch {
 	case c.From == "" && c.chosen():
@@ -100,7 +101,7 @@ func (c *exportCommand) withState(ctx context.Context, out *output, use func(sta
 	defer snapshot.Close()
 	state := archive.Pipe(func(w io.Writer) error { _, err := snapshot.WriteTo(w); return err })
 	defer state.Close()
-	return use(state)
+	return use(state, replay.EndedAt())
 }
 
 func (r *exportReport) show(w io.Writer) {

@@ -146,7 +146,7 @@ func advance(ctx context.Context, out *output, state *archive.State, until node.
 	reached, err := state.Advance(ctx, until, emit)
 	_, flawed := errors.AsType[*archive.Flaw](err)
 	switch {
-	case flawed && !errors.Is(err, archive.ErrPruned):
+	case flawed:
 		return fmt.Errorf("%w\nThe archive is sound through %s. `rulebook verify` lists all that it can give, and --until-index %d accepts the loss of what follows",
 			err, pointText(archive.PointOf(state.Replay)), state.Index())
 	case errors.Is(err, node.ErrDiffers):

@@ -31,6 +31,7 @@ type Replay struct {
 	results  map[uint64]result // of each batch that no seal has passed yet
 	sealed   uint64            // batch
 	attested uint64            // command
+	endedAt  int64
 	last     turn
 	parsed   [turnBatches]wire.Batch
 }
@@ -123,11 +124,21 @@ func (r *Replay) turn(batches []consensus.Batch, until Until, emit Emit) (whole 
 	// Only running the log shows where a version begins, so the turn is undone, and run again up to there.
 	next := r.Catalog().Versions[until.Version]
 	if until.Index = next.First - 1; next.Why != protocol.BySchedule {
-		until.Index-- // that command brought the version about, whereas a schedule takes no index
+		until.Index-- // That command brought the version about, and wrote nothing of its own. A schedule takes no index.
 	}
-	r.last.until = until
-	return whole, true, r.runAgain()
+	r.last.until, r.endedAt = until, next.ActivatedAt
+	if err := r.runAgain(); err != nil {
+		return whole, true, err
+	}
+	if active := r.Catalog().Active().Number; active != until.Version {
+		return whole, true, fmt.Errorf("no state has version %d, since its schedule began it at the very command that ended it. "+
+			"Use --until-index %d for version %d, or --until-index %d for version %d", until.Version, r.Index(), active, r.Index()+1, next.Number)
+	}
+	return whole, true, nil
 }
+
+// EndedAt returns the logged time at which the next version was activated, if the replay has stopped just before that. Otherwise it is 0.
+func (r *Replay) EndedAt() int64 { return r.endedAt }
 
 func (r *Replay) rewind() {
 	r.machine.Rewind(r.last.index)

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -57,5 +60,40 @@ func TestAReplayHoldsFewCopiesOfTheState(t *testing.T) {
 	}
 	if held := (live() - before) >> 20; held > 160 {
 		t.Errorf("a replay on %d MiB of records holds %d MiB", r.machine.Usage().Bytes>>20, held)
+	}
+}
+
+// A schedule takes no index, so one call can begin a version and fail its probation.
+func TestAReplayGivesNoOtherVersionThanItsBound(t *testing.T) {
+	const midnight = 1000
+	wasm, err := build.Module(t.Context(), "../machine/testdata/rules")
+	if err != nil {
+		t.Fatal(err)
+	}
+	wasm = bytes.Replace(wasm, []byte("variant=_____"), []byte("variant=whole"), 1)
+	r := &Replay{programs: newPrograms(), results: map[uint64]result{}}
+	if r.machine, err = machine.New(machine.Genesis{Voters: 1, Level: release.Highest, Module: wasm}, machine.Options{Loader: r.programs}); err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	var batches []consensus.Batch
+	log := func(at int64, c machine.Command) {
+		index := uint64(len(batches) + 1)
+		data := wire.AppendParcel(wire.AppendBatchHeader(nil, at, wire.Seal{}), 1, index, wire.AppendSized(nil, c.Append(nil)))
+		batches = append(batches, consensus.Batch{Position: consensus.Position{Term: 1, Index: index}, Data: data})
+	}
+	next := append(bytes.Clone(wasm), 0, 2, 1, 'x') // an empty custom section
+	module := protocol.HashOf(next)
+	for offset := 0; offset < len(next); offset += protocol.ChunkSize {
+		log(1, machine.Command{Kind: machine.Stage, Module: module, Size: uint32(len(next)), Offset: uint32(offset), Chunk: next[offset:min(len(next), offset+protocol.ChunkSize)]})
+	}
+	log(1, machine.Command{Kind: machine.Ready, Module: module, Voter: 1})
+	log(1, machine.Command{Kind: machine.Activate, Module: module, Replaces: 1, At: midnight, Probation: protocol.Terms{Window: 10}})
+	log(midnight, machine.Command{Kind: machine.Call, Method: "crash"})
+
+	until := End
+	until.Version = 2
+	if _, err := r.Run(batches, until, nil); err == nil || !strings.Contains(err.Error(), "no state has version 2") {
+		t.Errorf("it gave version %d, with %v", r.Catalog().Active().Number, err)
 	}
 }

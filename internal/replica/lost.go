@@ -61,8 +61,8 @@ func (l *LostCommand) Describe(catalog *machine.Catalog, encoded []byte, receipt
 			l.Reply, _ = method.Reply.ToJSON(nil, receipt.Reply)
 		}
 	}
-	if c.Kind == machine.Revoke {
-		l.Args, _ = json.Marshal(map[string]string{"name": c.Name})
+	if terms := termsOf(&c, catalog.Versions[ruled].Description); terms != nil {
+		l.Args, _ = json.Marshal(terms) // plain data cannot fail
 	}
 	if l.Args == nil {
 		l.RawArgs = slices.Clone(c.Args)
