@@ -19,8 +19,12 @@ const (
 func (p *Plan) judgeCalls() {
 	c := &p.Commands
 	p.judgeMemory()
-	if len(c.Unreached) > 0 {
-		p.warn("the replay reached its limit after %s of %s, before any call of %s", words.Count(c.Replayed), words.Counted(c.Remembered, "call"), strings.Join(c.Unreached, " or "))
+	if c.Replayed < c.Remembered {
+		var before string
+		if len(c.Unreached) > 0 {
+			before = ", before any call of " + strings.Join(c.Unreached, " or ")
+		}
+		p.warn("the replay reached its limit after %s of %s%s", words.Count(c.Replayed), words.Counted(c.Remembered, "call"), before)
 	}
 	for _, m := range c.Methods {
 		if m.broken() {

@@ -43,6 +43,7 @@ func Judge(accounts []*Plan) *Plan {
 	p.judgeFields()
 	p.judgeSpeed()
 	p.judgeCalls()
+	p.judgeSignatures()
 	p.judgeSheets(p.Sheets)
 	p.judgeTimers()
 	p.judgeLacks()

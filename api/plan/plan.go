@@ -36,12 +36,13 @@ type Plan struct {
 	Index uint64    `json:"index"`
 	Time  time.Time `json:"time"`
 
-	Records  Records   `json:"records"`
-	Commands Commands  `json:"commands"`
-	Sheets   []Sheet   `json:"sheets,omitempty"`
-	Timers   *Timers   `json:"timers,omitempty"` // nil if no version has any
-	Lacks    []Lack    `json:"lacks,omitempty"`
-	Replicas []Replica `json:"replicas"`
+	Records    Records     `json:"records"`
+	Commands   Commands    `json:"commands"`
+	Signatures []Signature `json:"signatures,omitempty"`
+	Sheets     []Sheet     `json:"sheets,omitempty"`
+	Timers     *Timers     `json:"timers,omitempty"` // nil if no version has any
+	Lacks      []Lack      `json:"lacks,omitempty"`
+	Replicas   []Replica   `json:"replicas"`
 
 	Outcome Outcome `json:"outcome"`
 	// Blocks stop the upgrade unless it is forced. Warnings do not.

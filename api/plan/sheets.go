@@ -32,6 +32,8 @@ func (p *Plan) judgeSheets(sheets []Sheet) {
 			p.block(SheetRekeyed, "the sheet %s is keyed by %s, and would be by %s. Put the keys' column first, under the heading that it had", s.Name, s.KeyBefore, s.KeyAfter)
 		case s.Removed.Count > s.Rows-s.Added.Count:
 			p.warn("the sheet %s loses most of its rows. A file replaces the whole sheet, and its keys must keep their leading zeros", s.Name)
+		case s.Added.Count+s.Removed.Count+s.Changed.Count > 0: // which no recent call need have used
+			p.warn("the sheet %s has other rows: %d changed, %d added and %d removed", s.Name, s.Changed.Count, s.Added.Count, s.Removed.Count)
 		}
 	}
 }

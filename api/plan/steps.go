@@ -23,7 +23,11 @@ type Timers struct {
 	Keys uint64 `json:"keys"` // that were tried
 	// CutShort of them have timers that run too often, or for too long, to be followed for all those days.
 	CutShort uint64 `json:"cut_short"`
-	Steps    []Step `json:"steps"`
+	// Uncompared of them are stuck under one version, or await the conversion that is being repaired.
+	Uncompared uint64 `json:"uncompared,omitempty"`
+	Steps      []Step `json:"steps"`
+	// Untried are the next rules' timers that some sampled key has set, and that never ran.
+	Untried []string `json:"untried,omitempty"`
 	// Differ of the keys end with other rows or timers.
 	Differ     uint64  `json:"differ"`
 	Fields     []Field `json:"fields"`
@@ -72,6 +76,15 @@ func (p *Plan) judgeTimers() {
 		if s.Failures > s.NewFailures {
 			p.warn("the %s fails for %s of %s under the active rules, and still would", name, words.Count(s.Failures-s.NewFailures), words.Counted(t.Keys, "key"))
 		}
+	}
+	if t.CutShort > 0 {
+		p.warn("for %s of %s, a timer runs too often or too long to be followed for %d days", words.Count(t.CutShort), words.Counted(t.Keys, "key"), t.Days)
+	}
+	if t.Uncompared > 0 {
+		p.warn("the timers of %s of %s could not run under both versions, so they were not compared", words.Count(t.Uncompared), words.Counted(t.Keys, "key"))
+	}
+	for _, name := range t.Untried {
+		p.warn("the timer %s is set, but was not tried: within %d days it is due for no key that was followed", name, t.Days)
 	}
 	if t.Differ > 0 {
 		p.warn("within %d days, the timers would leave %s of %s otherwise than the active rules would", t.Days, words.Count(t.Differ), words.Counted(t.Keys, "key"))

@@ -69,10 +69,7 @@ func (w planWriter) timers(t *plan.Timers) {
 	if t == nil {
 		return
 	}
-	w.line("Timers", "run %d days ahead under both versions, for %s: %s end differently", t.Days, counted(t.Keys, "key"), count(t.Differ))
-	if t.CutShort > 0 {
-		w.line("", "%s of them were not followed that far, since their timers run too often or too long", count(t.CutShort))
-	}
+	w.line("Timers", "run %d days ahead under both versions, for %s: %s end differently", t.Days, counted(t.Keys-t.Uncompared, "key"), count(t.Differ))
 	for _, s := range t.Steps {
 		w.line("", "%s: goes from %s to %s, and fails for %s", s.Name, count(s.Old), counted(s.New, "run"), counted(s.Failures, "key"))
 		w.mishaps(s.Examples)

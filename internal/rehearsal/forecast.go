@@ -17,7 +17,7 @@ const (
 	forecastDays = 35
 	// The first so many chunks of the sample are forecast, so that the rest of its fuel is left for the conversion.
 	forecastChunks = 64
-	// One key is followed until it has had so many due times, which suffices for a daily timer, or has burnt so much fuel.
+	// A round follows one key until it has had so many due times, which suffices for a daily timer, or has burnt so much fuel.
 	forecastTimes, forecastFuel = 64, 4_000_000
 )
 
@@ -75,21 +75,81 @@ func (f *forecaster) try(old, next table.Record, into *forecast) error {
 		return nil
 	}
 	into.Keys++
-	end, fuel := f.now+forecastDays*int64(24*time.Hour), f.fuel+forecastFuel
-	for at, times := f.now, 0; at <= end; at, times = min(f.old.nextDue(), f.next.nextDue()), times+1 {
-		if times > forecastTimes || f.fuel >= fuel {
-			into.CutShort++
-			break
-		}
-		if err := cmp.Or(f.advance(&f.old, at), f.advance(&f.next, at)); err != nil {
-			return err
-		}
+	finished, err := f.follow()
+	if err == nil && !finished {
+		into.CutShort++
+		err = f.followRarerTimers()
+	}
+	if err != nil {
+		return err
 	}
 	into.countRuns(string(next.Key), &f.old, &f.next)
 	if f.old.stopped || f.next.stopped {
+		into.Uncompared++
 		return nil
 	}
 	return f.compare(into)
+}
+
+// follow is one round. It reports whether that has reached the forecast's end.
+func (f *forecaster) follow() (finished bool, err error) {
+	end, fuel := f.now+forecastDays*int64(24*time.Hour), f.fuel+forecastFuel
+	for at, times := f.now, 0; at <= end; at, times = min(f.old.nextDue(), f.next.nextDue()), times+1 {
+		if times > forecastTimes || f.fuel >= fuel {
+			return false, nil
+		}
+		if err := cmp.Or(f.advance(&f.old, at), f.advance(&f.next, at)); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// followRarerTimers takes more rounds, each without the timer that has run most, so that an hourly one cannot hide a monthly one.
+// They count in neither the digest nor the sample's fuel, on which replicas of release 1.3.0 must agree.
+func (f *forecaster) followRarerTimers() error {
+	defer func(outcomes int, fuel int64) {
+		f.outcomes, f.fuel, f.restAt = f.outcomes[:outcomes], fuel, f.restAt-(f.fuel-fuel)
+	}(len(f.outcomes), f.fuel)
+	var left []uint8
+	for id := range f.next.Timers {
+		left = append(left, uint8(id))
+	}
+	runs := func(id uint8) int {
+		name := "timer:" + f.next.Timers[id].Name
+		return f.old.runsOf(name) + f.next.runsOf(name)
+	}
+	for len(left) > 1 {
+		busiest := slices.MaxFunc(left, func(a, b uint8) int { return cmp.Compare(runs(a), runs(b)) })
+		left = slices.DeleteFunc(left, func(id uint8) bool { return id == busiest })
+		if err := cmp.Or(f.old.cancel(busiest), f.next.cancel(busiest)); err != nil {
+			return err
+		}
+		if finished, err := f.follow(); finished || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *future) runsOf(step string) (n int) {
+	for _, r := range v.runs {
+		n += oneIf(r.name == step)
+	}
+	return n
+}
+
+func (v *future) cancel(timer uint8) error {
+	var e entry.Entry
+	if err := decode(v.Registry, &e, v.record); err != nil {
+		return err
+	}
+	if e.Timers = slices.DeleteFunc(e.Timers, func(t entry.Timer) bool { return t.ID == timer }); e.Empty() {
+		v.record = table.Record{}
+	} else {
+		v.record.Layout, v.record.Value = e.Encode(entry.Stamp(v.record.Layout), new([]byte))
+	}
+	return nil
 }
 
 func (v *future) begin(r table.Record) error {
@@ -184,6 +244,7 @@ func (t *forecast) countRuns(key string, old, next *future) {
 
 func (t *forecast) add(u *forecast) {
 	t.Keys, t.CutShort, t.Differ = t.Keys+u.Keys, t.CutShort+u.CutShort, t.Differ+u.Differ
+	t.Uncompared += u.Uncompared
 	for _, more := range u.Steps {
 		s := t.step(more.Name)
 		s.Old, s.New = s.Old+more.Old, s.New+more.New
@@ -195,6 +256,18 @@ func (t *forecast) add(u *forecast) {
 	}
 	addFields(t.fields, u.fields)
 	t.events.add(u.events)
+}
+
+// untriedTimers names the next rules' timers that some key of the sample has set, and that the forecast never ran.
+func (j *job) untriedTimers(sum *tally) (names []string) {
+	for id, t := range j.supposed.Timers {
+		_, declared := j.next.Description().Timer(t.Name)
+		ran := slices.ContainsFunc(sum.forecast.Steps, func(s plan.Step) bool { return s.Name == "timer:"+t.Name && s.New > 0 })
+		if declared && sum.timers[id] > 0 && !ran {
+			names = append(names, t.Name)
+		}
+	}
+	return names
 }
 
 func (t *forecast) report(fields *entryComparer) *plan.Timers {

@@ -125,7 +125,7 @@ func (j *job) perform() (*plan.Plan, error) {
 	if s := j.scene.Catalog().Schedule; !j.request.Scheduled && s.Pending() && s.Replaces == active.Number && s.Module != j.request.Module {
 		p.Voids = &plan.Schedule{Name: s.Name, Label: s.Label, At: time.Unix(0, s.At).UTC()}
 	}
-	p.Sheets = compareSheets(j.active, j.next)
+	p.Sheets, p.Signatures = compareSheets(j.active, j.next), compareSignatures(active.Description, j.next.Description())
 	p.Repair, p.KeepOld, p.Stops = j.request.Repair, j.request.KeepOld, j.stoppedJob()
 	p.Index, p.Time = j.scene.Index(), time.Unix(0, j.scene.Time()).UTC()
 	fmt.Fprintln(j.digest, p.Index, j.request.Since)

@@ -229,10 +229,10 @@ func (m *comparison) count(old, next *answer) int {
 
 func (m *comparison) same(old, next *answer) bool {
 	switch {
-	case !old.answered() && !next.answered():
-		return true
 	case old.outcome != next.outcome || old.reason != next.reason:
 		return false
+	case !old.answered():
+		return true
 	case m.sameReply:
 		return bytes.Equal(old.reply, next.reply)
 	}

@@ -203,6 +203,7 @@ func (j *job) report(sum *tally) {
 	}
 	if sum.forecast != nil {
 		j.plan.Timers = sum.forecast.report(j.outcomes)
+		j.plan.Timers.Untried = j.untriedTimers(sum)
 	}
 	if found.Converts && sum.sampled > 0 {
 		scale := float64(found.Total) / float64(sum.sampled)

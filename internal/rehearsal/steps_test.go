@@ -105,7 +105,7 @@ func TestARetriedTimerChangesNoTotalOfTheUpgrade(t *testing.T) {
 
 func TestTableAndTimerMeetAVersionThatLacksThemInThePlan(t *testing.T) {
 	p := subscribers(t, 40*day, "north", "south").rehearse(t, "bare", Request{})
-	wantText(t, findings(p), "inconclusive",
+	wantText(t, findings(p), "inconclusive", "the next rules would refuse any call of open",
 		`the next rules lack the table "sim", which has a row in 2 of 4 records. Its rows are kept as they are, and may go stale`,
 		`the next rules lack the timer "renew", which is set in 2 of 4 records. It waits until some version has it again`)
 }

@@ -70,7 +70,7 @@ func TestWhatARehearsalFinds(t *testing.T) {
 			"blocked", "method_broken: of 50 calls of check, 20 would newly be declined, and 0 would newly fail (no_funds)", "20 of 50 calls would get another answer",
 			"1 of 50 calls would leave other records than they did", // the first makes the purse
 		}, true},
-		"a method that is gone": {"finer", []string{"check ada 0"}, []string{
+		"a method that is gone": {"fewer", []string{"check ada 0"}, []string{
 			"blocked", "method_broken: of 1 call of check, 0 would newly be declined, and 1 would newly fail (unknown_method)",
 			"1 of 1 command would newly fail. A command that fails changes nothing", "1 of 1 call would leave other records than they did",
 		}, true},

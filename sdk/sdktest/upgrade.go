@@ -2,6 +2,7 @@ package sdktest
 
 import (
 	"slices"
+	"strings"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
@@ -13,8 +14,10 @@ import (
 type Option func(*options)
 
 type options struct {
-	sheets  build.Sheets
-	keepOld bool
+	sheets    build.Sheets
+	keepOld   bool
+	probation protocol.Terms
+	rises     []string
 }
 
 // Sheet gives a sheet the rows of a CSV file. Without it, an upgrade carries the active rows over.
@@ -22,14 +25,24 @@ func Sheet(name, file string) Option {
 	return func(o *options) { o.sheets.Files[name] = file }
 }
 
-// KeepOld keeps the rows that an upgrade converts, for sdk.Former. It is off because it is so in a cluster.
+// KeepOld keeps the rows that an upgrade converts, for sdk.Former. It is off because a cluster keeps them unasked only if it has room.
 // Set it to test rules that mend a wrong rewrite. See journal/steps-from-outside.md.
 func KeepOld() Option {
 	return func(o *options) { o.keepOld = true }
 }
 
+// NoProbation keeps the new version however many calls fail or are declined. Without it, the previous rules return as they would in a cluster.
+func NoProbation() Option {
+	return func(o *options) { o.probation = protocol.Terms{} }
+}
+
+// ExpectRise names methods that are meant to decline or fail more calls than before, so that this does not fail the probation.
+func ExpectRise(methods ...string) Option {
+	return func(o *options) { o.rises = append(o.rises, methods...) }
+}
+
 func gather(given []Option) options {
-	o := options{sheets: build.Sheets{Files: map[string]string{}}}
+	o := options{sheets: build.Sheets{Files: map[string]string{}}, probation: protocol.UsualTerms}
 	for _, option := range given {
 		option(&o)
 	}
@@ -111,7 +124,10 @@ func (b *Book) activate(rules string, o options, repair bool) (err error) {
 	}
 	commands = append(commands,
 		machine.Command{Kind: machine.Ready, Module: hash, Voter: 1},
-		machine.Command{Kind: machine.Activate, Module: hash, Replaces: active.Number, Repair: repair, KeepOld: o.keepOld})
+		machine.Command{
+			Kind: machine.Activate, Module: hash, Replaces: active.Number, Repair: repair, KeepOld: o.keepOld,
+			Probation: o.probation, Rises: machine.UsualRises(o.probation, strings.Join(o.rises, ",")),
+		})
 	if g := b.machine.Catalog().Migration; repair && g != nil && g.Paused {
 		commands = append(commands, machine.Command{Kind: machine.Resume})
 	}

@@ -21,6 +21,8 @@ func convert(_ string, old *purse.Purse, _ int64) Purse {
 	return p
 }
 
+func agree(*Purse, int64) bool { return true }
+
 func init() {
 	sdk.Register(sdk.Rules[Purse]{
 		Name: "purse", Label: "v2", Layout: 2, Convert: sdk.From(convert),
@@ -28,6 +30,7 @@ func init() {
 		Methods: []sdk.Method[Purse]{
 			purse.Method("set", func(p *Purse, n int64) bool { p.Balance = 10 * n; return true }),
 			purse.Method("add", func(p *Purse, n int64) bool { p.Balance += n; return true }),
+			purse.Method("check", agree), purse.Method("give", agree), purse.Method("count", agree), purse.Method("close", agree),
 		},
 	})
 }

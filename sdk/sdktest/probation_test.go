@@ -1,0 +1,33 @@
+package sdktest
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAnUpgradeWithNoWayBackIsRefusedAsInACluster(t *testing.T) {
+	const reading = "../../internal/rehearsal/testdata/reading"
+	book := Start(t, "../example")
+	if err := book.Activate(reading); err == nil || !strings.HasPrefix(err.Error(), "cannot_roll_back") {
+		t.Fatalf("got %v", err)
+	}
+	book.Upgrade(reading, NoProbation())
+}
+
+func TestAVersionFailsItsProbationAsInACluster(t *testing.T) {
+	const jars = "../../cmd/rulebook/testdata/jars/"
+	for want, options := range map[uint32][]Option{3: nil, 2: {ExpectRise("fill")}} {
+		book := Start(t, jars+"v1")
+		fill := func() (last Answer) {
+			for range 200 {
+				last = book.Call("fill", nil)
+			}
+			return last
+		}
+		fill()
+		book.Upgrade(jars+"stingy", options...)
+		if got := fill().Version; got != want {
+			t.Errorf("version %d answers, and not %d", got, want)
+		}
+	}
+}
