@@ -12,6 +12,7 @@ import (
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive"
+	"example.com/rulebook/internal/archive/store"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/replica/recent"
@@ -294,6 +295,10 @@ func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.
 				q.History = cmp.Or(q.History, present)
 				a.out.say("no replica has what follows index %s, so it comes from the archive", count(before))
 				for part, err := range a.keptBy(ctx, live, q) {
+					if store.IsAway(err) {
+						pause(ctx, time.Second)
+						err = &client.Error{Code: api.CodeGone, Message: "the archive cannot be read for now: " + err.Error(), Retryable: true}
+					}
 					if _, refused := errors.AsType[*client.Error](err); err != nil && !refused && gone.Retryable && !errors.Is(err, errOtherSide) {
 						err = fmt.Errorf("%v, and %w", err, gone) // A replica that is away may have what the archive cannot give.
 					}

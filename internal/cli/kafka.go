@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/kafka"
 	"example.com/rulebook/internal/text"
@@ -37,7 +38,7 @@ type kafkaCommand struct {
 	Until uint64 `placeholder:"INDEX" help:"Send only from --archive, through this index, and end. It is for the writes that a restore or an override has kept, and for a salvage's FILE.feed."`
 	// Reset gets past a cursor that can no longer be followed. It is off because it skips or repeats writes.
 	// Set it for one start, after a restore or an override, or once the writes are gone. Its gain was not measured. See journal/feed.md.
-	Reset bool `help:"Begin at --after even if there is a cursor."`
+	Reset bool `help:"Begin at --after even if there is a cursor, and allow other filters or --quoted than it has. With --until, it begins at the cursor if that is lower."`
 
 	// TLS, like the flags after it, protects the writes on their way to Kafka. It is off because the brokers must be set up for it.
 	// Set it whenever they are. Neither its gain nor its cost was measured. See journal/feed.md.
@@ -84,9 +85,7 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 	}
 	err = exporter.Run(ctx)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == api.CodeGone || refusal.Code == api.CodeOtherHistory) {
-		return fmt.Errorf("%w\nNothing was skipped. --archive fills in what the replicas no longer have. To go on from another place, run this once with --reset, --after and --history.\n"+
-			"If a restore or an override has kept writes that are not sent yet, first send those from the old archive, with --archive and --until. If that cannot be done, reset to the index that it had reached.\n"+
-			"Before a reset into another history, stop the topic's other exporters, and have its consumers reverse the lost writes and set those keys' highest order back, or they may drop the writes that follow", err)
+		return fmt.Errorf("%w\n%s", err, kafkaAdvice(refusal.Code, exporter.Delivered()))
 	}
 	if c.Until != 0 && ctx.Err() != nil {
 		return errors.New("it was stopped, perhaps before --until: run it again")
@@ -95,6 +94,22 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 		return nil
 	}
 	return err
+}
+
+// kafkaAdvice gives the steps of docs/kafka.md to an exporter that the feed has refused.
+func kafkaAdvice(code string, delivered feed.Mark) string {
+	advice := fmt.Sprintf("Nothing was skipped, and the topic has every write through index %d. ", delivered.Through)
+	if code == api.CodeGone {
+		return advice + "--archive fills in what the replicas no longer have. To go on from another place, run this once with --reset, --after and --history"
+	}
+	return advice + fmt.Sprintf(`To go on in the history NEW, where N is the last index that both share:
+1. Now stop the topic's other exporters. Have its consumers read it to its end, reverse the writes and steps after N, and set those keys' highest order back.
+2. Have them drop, for good, each record after N whose reset header, or lack of one, they have seen by now.
+3. If N is above %[1]d, the new history has kept writes that are not sent yet: first send those from the old archive, with --archive and --until. If none has them, reset to %[1]d in place of N.
+     rulebook kafka ... --archive OLD_ARCHIVE --until N
+4. Run this once:
+     rulebook kafka ... --reset --after N --history NEW
+After a salvage, N is its final_index in steps 1 and 2, and the commands are those that it printed`, delivered.Through)
 }
 
 func (c *kafkaCommand) topic() string {

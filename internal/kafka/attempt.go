@@ -104,8 +104,17 @@ func (e *Exporter) attempt(ctx context.Context) (err error) {
 		defer close(deliveries)
 		return a.read(reading, query, deliveries)
 	})
-	group.Go(func() error { return a.deliver(sending, deliveries) })
-	if err = group.Wait(); ctx.Err() != nil && passing(err) {
+	var undelivered error
+	group.Go(func() error {
+		undelivered = a.deliver(sending, deliveries)
+		return undelivered
+	})
+	err = group.Wait()
+	// The source's refusal is about what was read. If less was delivered, the next attempt asks again from there.
+	if errors.Is(undelivered, errUnacknowledged) && ctx.Err() == nil {
+		undelivered = fromBrokers("they have not acknowledged what follows index %d", a.at.Through)
+	}
+	if err = cmp.Or(undelivered, err); ctx.Err() != nil && passing(err) {
 		return fmt.Errorf("%w: %v", errUnacknowledged, err)
 	}
 	return err

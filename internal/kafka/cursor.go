@@ -18,13 +18,16 @@ import (
 const spreadHeader, seriesHeader = "partitions", "series"
 
 // A cursor says that the topic has every write through its mark, for as long as it has the records in Last.
-// The first run, and each reset, begin a series of cursors. One that release 1.2.0 saved is a series of its own.
+// The first run begins a series of cursors, and so does each reset that does not join the one before. One that release 1.2.0 saved is a series of its own.
 type cursor struct {
 	feed.Mark `json:"-"`
 	Last      map[int32]witness `json:"last,omitempty"`   // by partition. The map is never changed
 	Serial    uint64            `json:"serial,omitempty"` // how many of its series came before
 	Since     int64             `json:"since,omitempty"`  // the offset of the first of those
 	Events    bool              `json:"events,omitempty"` // the topic is of those, and not of writes
+	Flags     string            `json:"flags,omitempty"`  // of its exporter
+	Reset     string            `json:"reset,omitempty"`  // the name of the latest, if there has been one
+	Joins     *join             `json:"joins,omitempty"`  // what came before that
 
 	spread int
 }
@@ -96,10 +99,8 @@ func (a *attempt) findPlace(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if saved.Events && !a.Events {
-		return fmt.Errorf("topic %s holds events, and nothing was added to it: pass --events, or choose another topic", a.Topic)
-	} else if a.Events && !saved.Events {
-		return fmt.Errorf("topic %s holds writes, and nothing was added to it: choose another topic for the events", a.Topic)
+	if err := a.mayFollow(saved); err != nil {
+		return err
 	}
 	if 0 < saved.spread && saved.spread < a.spread {
 		a.Log.Warn("the topic has gained partitions, which get no keys: to use them, export to a new topic", "used", saved.spread, "partitions", a.spread)
@@ -109,6 +110,7 @@ func (a *attempt) findPlace(ctx context.Context) error {
 		return a.reset(ctx, saved)
 	}
 	a.Log.Info("resuming from the topic's cursor", "after", saved.Through, "history", saved.History)
+	saved.Flags = a.flags()
 	a.at, a.began = saved, saved
 	return nil
 }
@@ -126,25 +128,6 @@ func (a *attempt) beginAfresh(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// reset says what it skips. It goes on watching over the records that were sent before, if they are all there.
-func (a *attempt) reset(ctx context.Context, saved cursor) error {
-	lost, err := a.findLoss(ctx, saved)
-	if err != nil {
-		return err
-	}
-	if lost == nil {
-		a.at.Last = saved.Last
-	} else {
-		a.Log.Error("the brokers have lost writes from before the reset, and only those after its index are sent again", "loss", lost.detail)
-	}
-	if a.Query.FromNow {
-		a.Log.Warn("the reset skips every write from the topic's cursor until now", "cursor", saved.Through, "history", saved.History)
-	} else if a.at.Through > saved.Through {
-		a.Log.Warn("the reset skips writes", "after", saved.Through, "through", a.at.Through, "history", saved.History)
-	}
-	return nil
 }
 
 // A span is the offsets that a partition holds.

@@ -35,11 +35,11 @@ func eventful() feed.Write {
 	}
 }
 
-// The second run has a filter, and repeats what the first one sent.
+// The second run is a reset to a filter, and repeats what the first one sent.
 func TestAnEventHasItsOwnKeyAndTheSameOrderInEveryDelivery(t *testing.T) {
 	b := newRig(t)
 	must(t, b.runThrough(9, ofEvents(eventful())))
-	must(t, b.runThrough(9, ofEvents(eventful(), "paid")))
+	must(t, b.runThrough(9, ofEvents(eventful(), "paid"), resetTo(0)))
 	var got []string
 	for _, r := range b.records(4) {
 		got = append(got, fmt.Sprintf("%s %s %s %s", r.Key, header(r, "id"), strings.TrimPrefix(header(r, "order"), "00000000060000000000:00000000000000000009"), r.Value))
@@ -82,12 +82,26 @@ func TestLargeEventsAndStepsGoInPieces(t *testing.T) {
 		must(t, err)
 		var whole string
 		for _, r := range d.records {
-			if whole += header(&r, "bytes"); string(r.Key) != "bob" || !strings.HasSuffix(string(r.Value), `,"omitted":["`+omitted+`"]}`) || len(r.Value) > 200 {
+			if whole += header(&r, "bytes"); string(r.Key) != "bob" || !strings.HasSuffix(string(r.Value), `,"omitted":["`+omitted+`"]}`) || len(r.Value) > 200 || strings.Contains(string(r.Value), `"method"`) {
 				t.Errorf("a piece has the key %q and the value %.300s", r.Key, r.Value)
 			}
 		}
 		if !strings.Contains(whole, `"name":"renewed","value":{"text":"`+text+`"}}`) {
 			t.Errorf("without its %s, the pieces come to %.300s", omitted, whole)
 		}
+	}
+}
+
+func TestEachKeysStepsGoWithItsCalls(t *testing.T) {
+	step := func(key, name string) feed.Step { return feed.Step{Key: []byte(key), Name: name} }
+	w := feed.Write{Index: 9, Time: began, Steps: []feed.Step{step("ann", "timer:renew"), step("ann", "job:gift"), step("bob", "job:gift")}}
+	d, err := new(Exporter).encode(part("h", w))
+	must(t, err)
+	var got []string
+	for _, r := range d.records {
+		got = append(got, fmt.Sprintf("%s %s %d of %d", r.Key, header(&r, "id"), strings.Count(string(r.Value), string(r.Key)+`","step"`), strings.Count(string(r.Value), `"step"`)))
+	}
+	if !slices.Equal(got, []string{"ann h:9 2 of 2", "bob h:9:2 1 of 1"}) {
+		t.Errorf("the records are %q", got)
 	}
 }

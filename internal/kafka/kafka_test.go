@@ -116,8 +116,8 @@ func TestAWriteOfAnySizeIsDeliveredWhole(t *testing.T) {
 	whole, partitions := map[string]string{}, map[string]int32{}
 	for _, r := range exportTo(t, 4, part("h", writes...)) {
 		id, piece := string(r.Headers[0].Value), r.Value
-		if len(r.Headers) == 4 {
-			piece = r.Headers[3].Value
+		if header(r, "piece") != "" {
+			piece = []byte(header(r, "bytes"))
 		}
 		if at, ok := partitions[id]; ok && at != r.Partition {
 			t.Errorf("write %s is in two partitions", id)

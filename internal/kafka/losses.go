@@ -155,7 +155,8 @@ func (a *attempt) findTrueCursor(ctx context.Context) (_ cursor, found bool, _ e
 		if err != nil {
 			return c, false, err
 		}
-		if c.Since != a.at.Since || c.History != a.at.History || c.Through > a.at.Through {
+		c, ours := a.at.asEarlier(c)
+		if !ours {
 			continue
 		}
 		if lost, err := a.findLoss(ctx, c); lost == nil {

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -158,11 +159,30 @@ func TestAWriteThatOvertakesALossIsNamed(t *testing.T) {
 	}
 }
 
-func TestALossFromBeforeAResetStopsTheExporter(t *testing.T) {
+func resetTo(index uint64) func(*Exporter) {
+	return func(e *Exporter) { e.Reset, e.Query.After = true, index }
+}
+
+func TestWritesThatWereLostFromBeforeAResetAreSentAgain(t *testing.T) {
+	for _, after := range []uint64{3, 10} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			b := newRig(t)
+			must(t, b.runThrough(4))
+			must(t, b.runThrough(10))
+			must(t, b.runThrough(12, resetTo(after)))
+			b.broker.Compact()
+			b.setBackWrites(5)
+			must(t, b.runThrough(15))
+			b.wantWrites(15)
+		})
+	}
+}
+
+// To go back by itself, it would have to send what an operator has told it to skip.
+func TestALossFromBeforeAResetThatSkippedStopsTheExporter(t *testing.T) {
 	b := newRig(t)
 	must(t, b.runThrough(10))
-	resetTo := func(index uint64) func(*Exporter) { return func(e *Exporter) { e.Reset, e.Query.After = true, index } }
-	must(t, b.runThrough(12, resetTo(10)))
+	must(t, b.runThrough(12, resetTo(11)))
 	b.setBackWrites(5)
 	if err := b.runThrough(15); err == nil || !strings.Contains(err.Error(), "have lost writes") {
 		t.Fatalf("it ended with %v", err)

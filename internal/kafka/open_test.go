@@ -28,15 +28,3 @@ func TestOrderRisesAcrossAnOverrideWithASlowClock(t *testing.T) {
 		})
 	}
 }
-
-func TestWritesThatWereLostFromBeforeAResetAreSentAgain(t *testing.T) {
-	if known.Bug(t, `have lost writes`) {
-		return
-	}
-	b := newRig(t)
-	must(t, b.runThrough(10))
-	must(t, b.runThrough(12, func(e *Exporter) { e.Reset, e.Query.After = true, 10 }))
-	b.setBackWrites(5)
-	must(t, b.runThrough(15))
-	b.wantWrites(15)
-}

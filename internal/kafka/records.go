@@ -62,11 +62,42 @@ func (e *Exporter) encode(part client.FeedPart) (*delivery, error) {
 			return nil, err
 		}
 	}
+	if name := []byte(e.resetName); len(name) > 0 {
+		for i := range c.records {
+			c.records[i].Headers = append(slices.Clip(c.records[i].Headers), kgo.RecordHeader{Key: resetHeader, Value: name})
+		}
+	}
 	return &delivery{part, time.Now(), c.records, min(c.bytes, mostBytes)}, nil
 }
 
-func (c *encoder) addWrite(w *feed.Write) (err error) {
-	r := c.newRecord(w, firstKey(w), 0)
+// addWrite splits a line of the steps of several keys. The first part has the line's own id, and the others are numbered from 2.
+func (c *encoder) addWrite(w *feed.Write) error {
+	if w.Method != "" || len(w.Steps) < 2 {
+		return c.addLine(w, 0)
+	}
+	var keys []string
+	steps := map[string][]feed.Step{}
+	for _, step := range w.Steps {
+		key := string(step.Key)
+		if steps[key] == nil {
+			keys = append(keys, key)
+		}
+		steps[key] = append(steps[key], step)
+	}
+	for i, key := range keys {
+		part, number := *w, 0
+		if part.Steps = steps[key]; i > 0 {
+			number = i + 1
+		}
+		if err := c.addLine(&part, number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *encoder) addLine(w *feed.Write, number int) (err error) {
+	r := c.newRecord(w, firstKey(w), number)
 	start := len(c.text)
 	if c.text, err = w.AppendLine(c.text, c.Quoted); err != nil {
 		return err
@@ -108,16 +139,16 @@ func (c *encoder) addEvents(w *feed.Write) (err error) {
 }
 
 // newRecord returns one that lacks only its value. A write's events are numbered from 1, and 0 stands for the write itself.
-func (c *encoder) newRecord(w *feed.Write, key []byte, event int) kgo.Record {
+func (c *encoder) newRecord(w *feed.Write, key []byte, number int) kgo.Record {
 	id := len(c.text)
 	c.text = strconv.AppendUint(append(append(c.text, c.history...), ':'), w.Index, 10)
-	if event > 0 {
-		c.text = strconv.AppendInt(append(c.text, ':'), int64(event), 10)
+	if number > 0 {
+		c.text = strconv.AppendInt(append(c.text, ':'), int64(number), 10)
 	}
 	order := len(c.text)
 	c.text = fmt.Appendf(c.text, "%020d:%020d", w.Time.UnixNano(), w.Index)
-	if event > 0 {
-		c.text = fmt.Appendf(c.text, ":%010d", event)
+	if number > 0 {
+		c.text = fmt.Appendf(c.text, ":%010d", number)
 	}
 	c.headers = append(c.headers, kgo.RecordHeader{Key: "id", Value: c.text[id:order]}, kgo.RecordHeader{Key: "order", Value: c.text[order:]})
 	return kgo.Record{Topic: c.Topic, Key: key, Headers: c.headers[len(c.headers)-2:], Timestamp: w.Time}
@@ -148,6 +179,9 @@ func appendPieces(records []kgo.Record, r kgo.Record, short []byte) []kgo.Record
 
 // shortLine empties the fields that can be large until the line fits, and lists them under "omitted".
 func (e *Exporter) shortLine(w feed.Write) (line []byte) {
+	if w.Method == "" && len(w.Steps) > 0 {
+		return noteOmitted(fmt.Appendf(nil, `{"index":%d,"time":%q}`, w.Index, w.Time.Format(time.RFC3339Nano)), "steps")
+	}
 	var omitted []string
 	for _, field := range []struct {
 		name string

@@ -41,7 +41,7 @@ func (a *attempt) prepare(ctx context.Context) error {
 		if err := a.findPlace(ctx); err != nil {
 			return err
 		}
-		a.prepared = true
+		a.prepared, a.resetName = true, a.at.Reset
 	}
 	return a.rewind(ctx)
 }

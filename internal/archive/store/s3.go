@@ -83,6 +83,9 @@ func (b *bucket) explain(name string, err error) error {
 	case response.StatusCode == http.StatusPreconditionFailed:
 		err = fs.ErrExist
 	}
+	if status := minio.ToErrorResponse(err).StatusCode; status >= 500 || status == http.StatusTooManyRequests || err == errBare404 || errors.As(err, new(*url.Error)) {
+		err = away{err}
+	}
 	return fmt.Errorf("%s/%s: %w", b, name, err)
 }
 
@@ -140,29 +143,6 @@ func (b *bucket) Move(ctx context.Context, from, to string) error {
 		return b.explainHead(ctx, from, err)
 	}
 	return b.Remove(ctx, from)
-}
-
-func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	if err != nil {
-		return nil, b.explain(name, err)
-	}
-	return download{body, b, name}, nil
-}
-
-// download is the body of an object. Its errors are the network's, and never pass for the object's end.
-type download struct {
-	io.ReadCloser
-	bucket *bucket
-	name   string
-}
-
-func (d download) Read(p []byte) (int, error) {
-	n, err := d.ReadCloser.Read(p)
-	if err != nil && err != io.EOF {
-		err = d.bucket.explain(d.name, err)
-	}
-	return n, err
 }
 
 func (b *bucket) Has(ctx context.Context, name string) (bool, error) {

@@ -53,8 +53,11 @@ func delivered(ts *testscript.TestScript, _ bool, args []string) {
 	defer consumer.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
-	want := slices.Collect(strings.Lines(ts.ReadFile(args[2])))
-	lines, highest, partitions, repeats := map[uint64]string{}, map[int32]uint64{}, map[string]int32{}, 0
+	var want []string
+	for line := range strings.Lines(ts.ReadFile(args[2])) {
+		want = append(want, byKey(ts, line)...)
+	}
+	lines, highest, partitions, repeats := map[string]string{}, map[int32]string{}, map[string]int32{}, 0
 	pieces := map[int32][]byte{}
 	for len(lines) < len(want) {
 		fetched := consumer.PollFetches(ctx)
@@ -62,7 +65,7 @@ func delivered(ts *testscript.TestScript, _ bool, args []string) {
 			ts.Fatalf("only %d of %d writes were delivered", len(lines), len(want))
 		}
 		for _, r := range fetched.Records() {
-			if len(r.Headers) == 4 {
+			if len(r.Headers) >= 4 {
 				n, of, _ := strings.Cut(string(r.Headers[2].Value), "/")
 				if n == "1" {
 					pieces[r.Partition] = nil
@@ -83,26 +86,51 @@ func delivered(ts *testscript.TestScript, _ bool, args []string) {
 			}
 			key, line := string(r.Key), string(r.Value)+"\n"
 			partition, known := partitions[key]
+			id := strings.Split(string(r.Headers[0].Value)+":1", ":") // its history, its index, and its part of the line
+			place := fmt.Sprintf("%020d:%010s", w.Index, id[2])
 			switch partitions[key] = r.Partition; {
-			case key != cmp.Or(w.Keys...) || !strings.HasSuffix(string(r.Headers[0].Value), fmt.Sprint(":", w.Index)):
+			case key != cmp.Or(w.Keys...) || id[1] != fmt.Sprint(w.Index):
 				ts.Fatalf("%s has the key %q and the id %s", line, key, r.Headers[0].Value)
 			case known && key != "" && partition != r.Partition:
 				ts.Fatalf("key %q is in two partitions", key)
-			case w.Index > highest[r.Partition]:
-				lines[w.Index], highest[r.Partition] = line, w.Index
-			case lines[w.Index] != line:
+			case place > highest[r.Partition]:
+				lines[place], highest[r.Partition] = line, place
+			case lines[place] != line:
 				ts.Fatalf("%s comes late, and is no repeat", line)
 			default:
 				repeats++
 			}
 		}
 	}
-	for i, index := range slices.Sorted(maps.Keys(lines)) {
-		if i == len(want) || lines[index] != want[i] {
-			ts.Fatalf("the topic has %s, which is not line %d of %s", lines[index], i+1, args[2])
+	for i, place := range slices.Sorted(maps.Keys(lines)) {
+		if i == len(want) || lines[place] != want[i] {
+			ts.Fatalf("the topic has %s, which is not line %d of %s", lines[place], i+1, args[2])
 		}
 	}
 	fmt.Fprintf(ts.Stdout(), "%d writes, %d repeats\n", len(lines), repeats)
+}
+
+// byKey gives a line that has only steps as one for each of their keys.
+func byKey(ts *testscript.TestScript, line string) (lines []string) {
+	var w struct {
+		Method string
+		Steps  []json.RawMessage
+	}
+	if ts.Check(json.Unmarshal([]byte(line), &w)); w.Method != "" {
+		return []string{line}
+	}
+	head, _, _ := strings.Cut(line, `"steps":`)
+	places := map[string]int{}
+	for _, text := range w.Steps {
+		var step struct{ Key string }
+		ts.Check(json.Unmarshal(text, &step))
+		if at, seen := places[step.Key]; seen {
+			lines[at] = fmt.Sprintf("%s,%s]}\n", strings.TrimSuffix(lines[at], "]}\n"), text)
+		} else {
+			places[step.Key], lines = len(lines), append(lines, fmt.Sprintf("%s\"steps\":[%s]}\n", head, text))
+		}
+	}
+	return lines
 }
 
 // announced ADDRESS TOPIC FILE waits until a topic of events holds all those in a file of the feed. A consumer that drops
