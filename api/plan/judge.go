@@ -157,7 +157,7 @@ func (p *Plan) judgeRecords() {
 		p.warn("the active rules declare no totals, so nothing shows that the conversion loses no money: see sdk.Sum")
 	}
 	if r.Uncounted > 0 {
-		p.warn("the active rules fail to give the totals of %s, so those were not compared", r.some(r.Uncounted))
+		p.warn("%s were not compared: they are stuck or far behind with their timers, or the active rules fail to give their totals", r.some(r.Uncounted))
 	}
 }
 

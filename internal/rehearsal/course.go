@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"bytes"
+	"cmp"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
@@ -56,6 +57,29 @@ func (p *runner) settle(s *machine.Settler, r table.Record, time int64) (machine
 		settled.Record = r
 	}
 	return settled, nil
+}
+
+// catchUp settles an entry, even if the cluster would take many commands for that.
+func (p *runner) catchUp(s *machine.Settler, r table.Record, time int64) (machine.Settled, error) {
+	for {
+		settled, err := p.settle(s, r, time)
+		if err = cmp.Or(err, p.pace()); err != nil || !settled.CatchingUp {
+			return settled, err
+		}
+		r = settled.Record
+	}
+}
+
+// catchUpToPass runs all the timers that come before the running pass.
+func (p *runner) catchUpToPass(s *machine.Settler, r table.Record) (table.Record, error) {
+	for {
+		later, fuel, err := s.SettleUpToPass(r)
+		p.fuel += fuel
+		if err = cmp.Or(err, p.pace()); err != nil || !exists(later) || sameEntry(r, later) {
+			return later, err
+		}
+		r = later
+	}
 }
 
 // unfinished reports whether an entry still has steps outstanding, so that a call on it would be refused.

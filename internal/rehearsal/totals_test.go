@@ -43,3 +43,17 @@ func TestATotalCountsTheRowsOfATableThatTheActiveRulesLack(t *testing.T) {
 		}
 	}
 }
+
+// The timer of Mercury runs every second, and one command may run only 4,000.
+func TestAKeyThatIsCatchingUpIsConvertedAndCounted(t *testing.T) {
+	for _, repair := range []bool{false, true} {
+		l := subscribers(t, 1, "mercury")
+		must(0, l.Apply(l.Time()+10_000e9, [][]byte{(&machine.Command{Kind: machine.Ping}).Append(nil)}, func(int, *machine.Receipt) {}))
+		if l.memory.Forget(l.Machine); repair {
+			l.apply(machine.Command{Kind: machine.RaiseLevel, Level: uint32(release.StepsKeepTheirPlaces)})
+			l.apply(machine.Command{Kind: machine.Activate, Module: l.stageModule(plansModule("split")), Replaces: 1})
+		}
+		r := l.rehearse(t, "split", Request{Repair: repair}).Records
+		wantText(t, fmt.Sprint(r.Uncounted, r.Totals[0].Compared, r.Totals[0].Changed, r.Events), "0 2 0 map[gift:1]")
+	}
+}

@@ -78,7 +78,11 @@ func (t *trial) countParts(r table.Record, into *tally) error {
 func (t *trial) follow(stored table.Record, into *tally) error {
 	old := stored
 	if t.earlier != nil {
-		settled, err := t.settle(t.earlier, stored, t.now)
+		settle := t.settle // A backlog of timers need not delay an upgrade that rewrites nothing.
+		if t.pass != nil {
+			settle = t.catchUp
+		}
+		settled, err := settle(t.earlier, stored, t.now)
 		if err != nil || unfinished(&settled) { // which is none of this upgrade's doing
 			into.uncounted++
 			return err
@@ -87,8 +91,8 @@ func (t *trial) follow(stored table.Record, into *tally) error {
 			return nil
 		}
 	} else if t.pass != nil { // What the timers before a conversion do is none of its repair's doing.
-		before, fuel, err := t.pass.SettleUpToPass(stored)
-		if t.fuel += fuel; err != nil || !exists(before) {
+		before, err := t.catchUpToPass(t.pass, stored)
+		if err != nil || !exists(before) {
 			return err
 		}
 		old = before
