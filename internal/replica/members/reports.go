@@ -35,6 +35,7 @@ type Report struct {
 	Endings []uint64      `json:",omitempty"` // the boots that it knows to have ended
 	Waivers consensus.Set `json:",omitempty"` // the excused voters that its disk does without
 
+	TimeAmong  consensus.Set `json:",omitempty"` // see order.Clock.Among
 	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow
 
 	Choice *Choice `json:",omitempty"`

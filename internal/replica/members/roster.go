@@ -38,6 +38,7 @@ type Roster struct {
 	loop             *loop.Loop
 	file             cluster.File
 	voters, learners consensus.Set
+	counted          consensus.Set // the voters, and any more that the log has
 	self             int
 	boot             uint64
 	peers            []Peer // by voter
@@ -60,12 +61,14 @@ func (r *Roster) SetMembers(file cluster.File, roll consensus.Set) {
 	for i, m := range file.Replicas {
 		switch number := i + 1; {
 		case m.Stage == voters.Removed:
+			roll &^= consensus.Set(0).With(number)
 		case m.Stage == voters.Voter || m.Stage != voters.Learner && roll.Has(number):
 			r.voters = r.voters.With(number)
 		default:
 			r.learners = r.learners.With(number)
 		}
 	}
+	r.counted = r.voters | roll
 }
 
 // Votes reports whether a member is a voter.
@@ -86,8 +89,11 @@ func (r *Roster) Place(member int) (before, of int) {
 // Voters returns how many there are.
 func (r *Roster) Voters() int { return r.voters.Len() }
 
+// Counted returns those of whom a majority is needed. A stale file may lack some, who then count as silent.
+func (r *Roster) Counted() consensus.Set { return r.counted }
+
 // Majority returns how many make one.
-func (r *Roster) Majority() int { return r.Voters()/2 + 1 }
+func (r *Roster) Majority() int { return r.counted.Majority() }
 
 // Name returns a member's. The log may speak of one before the file does.
 func (r *Roster) Name(member int) string {

@@ -38,8 +38,10 @@ type Clock struct {
 	floor  atomic.Int64 // the last logged time
 
 	// Only the loop may use these.
-	proven    bounds // on the true time at which Elapsed was 0
-	inherited int64  // that time by an earlier boot's reckoning, or 0
+	proven    bounds        // on the true time at which Elapsed was 0
+	inherited int64         // that time by an earlier boot's reckoning, or 0
+	among     consensus.Set // see Among
+	confirmed bool
 }
 
 // NewClock takes the time by the reckoning of an earlier boot, if the machine has stayed up since, or else 0.
@@ -111,8 +113,20 @@ func (c *Clock) Alarm() string {
 	return fmt.Sprintf("its clock is %v %s a majority of the voters' clocks; check that this machine keeps time", off.Abs().Round(time.Second), side)
 }
 
+// Among returns the voters on whose majority the reckoning rests, or none once it is confirmed.
+// Until a replica has served, both its list and its log may be from a smaller cluster, whose majority is now a minority.
+// So its reckoning holds only for those who count the same voters, and only while it does so itself.
+func (c *Clock) Among() consensus.Set { return c.among }
+
+// Confirm notes that the replica serves, and so counts the cluster's true voters.
+func (c *Clock) Confirm() { c.among, c.confirmed = 0, true }
+
 // Set corrects the reckoning by what the voters have reported.
 func (c *Clock) Set(roster *members.Roster) {
+	if !c.confirmed && c.among != roster.Counted() {
+		c.among, c.proven = roster.Counted(), bounds{}
+		c.agreed.Store(0)
+	}
 	walls, reckonings := make([]int64, 0, 16), make([]int64, 0, 16)
 	var inherited []int64
 	if roster.VotesHere() {
@@ -130,7 +144,7 @@ func (c *Clock) Set(roster *members.Roster) {
 		}
 		if walls = append(walls, p.Report.Wall+age); p.Report.Inherited != 0 {
 			inherited = append(inherited, p.Report.Inherited+age)
-		} else if p.Report.Time != 0 {
+		} else if among := p.Report.TimeAmong; (among == 0 || among == roster.Counted()) && p.Report.Time != 0 {
 			reckonings = append(reckonings, p.Report.Time+age)
 		}
 	}
