@@ -200,7 +200,7 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 	if c.Probation.Window > 0 {
 		next.Probation = protocol.Probation{Verdict: protocol.ProbationRunning, Terms: c.Probation, ExpectedRises: c.Rises.Expected}
 	}
-	m.planPass(&u, &next, c.KeepOld, last)
+	m.planPass(&u, &next, c, last)
 	mod, ok := u.retained(c.Module)
 	if !ok {
 		mod = module{s.code, newBlob(d.Bytes())}
@@ -220,7 +220,7 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 
 // succeed ends the active version at an index, and appends the next.
 func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64) {
-	next.Number, next.First, next.ActivatedAt = u.active().Number+1, last+1, m.time
+	next.Number, next.First, next.ActivatedAt = u.active().Number+1, last+1, m.activationTime(&next)
 	versions := append(slices.Clip(u.versions), next)
 	old := &versions[len(versions)-2]
 	if old.Last = last; old.Probation.Verdict == protocol.ProbationRunning {
@@ -228,9 +228,22 @@ func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64) {
 	}
 	m.methods = methodCounts{}
 	u.setVersions(versions, append(slices.Clip(u.modules), mod))
-	if s := m.upgrades.schedule; next.Why == protocol.BySchedule && !s.late {
+	if s := m.upgrades.schedule; m.comesOnTime(&next) {
 		u.enroll(s.At)
 	} else {
 		u.enroll(m.time + 1) // calls may have run the timers that are due by now
 	}
+}
+
+// comesOnTime reports whether a new version is a scheduled one, and no call has run since its set time.
+func (m *Machine) comesOnTime(next *Version) bool {
+	return next.Why == protocol.BySchedule && !m.upgrades.schedule.late
+}
+
+// activationTime is also the time that a new version's conversion sees, which must not be after that of its first timers.
+func (m *Machine) activationTime(next *Version) int64 {
+	if m.comesOnTime(next) && release.SchedulesKeepTheirTime.At(m.upgrades.level) {
+		return m.upgrades.schedule.At
+	}
+	return m.time
 }

@@ -41,10 +41,17 @@ func (m *Machine) setCeiling(c Ceiling) {
 		return
 	}
 	u.ceiling = c
-	if g := u.migration; g != nil && g.AwaitsRoom && m.room()+u.overdraft(c.NewRecords) > 0 {
-		u.pause(false)
-	}
 	m.publish(u)
+	m.resumeIfRoom()
+}
+
+// resumeIfRoom resumes a sweep that the ceiling has paused, once both that and the quota leave room.
+func (m *Machine) resumeIfRoom() {
+	u := *m.upgrades
+	if g := u.migration; g != nil && g.AwaitsRoom && m.room()+u.overdraft(u.ceiling.NewRecords) > 0 {
+		u.pause(false)
+		m.publish(u)
+	}
 }
 
 // capped lowers a quota to one part of a ceiling.
@@ -85,5 +92,5 @@ func (u *upgrades) whyOverdrawn() string {
 	if u.overdraft(u.ceiling.Records) < u.overdraft(0) {
 		return shortOfDisk
 	}
-	return fmt.Sprintf("converting the records has taken them past their limit of %d bytes; have an operator raise the quota", u.limits.StateBytes)
+	return fmt.Sprintf("the timers, jobs or conversions that are due would take the records too far past their limit of %d bytes; have an operator raise the quota", u.limits.StateBytes)
 }

@@ -74,7 +74,7 @@ func (e *eager) advance(to int64) {
 	if at := e.scheduled.number("at") * second; at != 0 && at <= to {
 		e.now = at - 1
 		e.runTimers()
-		e.now = to
+		e.now = at
 		e.activate(e.scheduled)
 		e.scheduled = nil
 	}

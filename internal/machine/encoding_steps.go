@@ -99,6 +99,9 @@ func (u *upgrades) encodeSteps(e *encoder) {
 		e.flag(s.KeepOld)
 		e.flag(s.converts)
 		e.flag(s.late)
+		if release.RepairsSpareLaterPasses.At(u.level) {
+			e.flag(s.sparesPass)
+		}
 	}
 }
 
@@ -123,5 +126,6 @@ func (u *upgrades) decodeSteps(d *decoder) {
 	}
 	if s := u.schedule; s != nil {
 		s.KeepOld, s.converts, s.late = d.flag(), d.flag(), d.flag()
+		s.sparesPass = release.RepairsSpareLaterPasses.At(u.level) && d.flag()
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -88,7 +89,11 @@ func (h *host) put(e *working, table int, value []byte) {
 	if table == entry.Records && e.Plain() {
 		e.Rows[0].Value = h.hold(value)
 	} else {
-		e.PutRow(h.binding.tables[table], h.hold(value))
+		id := h.binding.tables[table]
+		if _, found := e.Row(id); !found {
+			h.deleteKept(e, id) // which level 4 leaves behind a list
+		}
+		e.PutRow(id, h.hold(value))
 	}
 	e.written = true
 }
@@ -103,9 +108,17 @@ func (h *host) DeleteRow(key []byte, table int) error {
 		r := h.upgrades.registry
 		e.Rows = slices.DeleteFunc(e.Rows, func(row entry.Row) bool { return row.Table == id || r.Tables[row.Table].Owner == id })
 		e.Timers = slices.DeleteFunc(e.Timers, func(t entry.Timer) bool { return r.Timers[t.ID].Owner == id })
+		h.deleteKept(e, id)
 		e.written = true
 	}
 	return nil
+}
+
+// deleteKept deletes an entry's kept rows of one table. Those of a list have its parent for their Owner.
+func (h *host) deleteKept(e *working, id uint8) {
+	if tables := h.upgrades.registry.Tables; tables[id].List && release.ListsOwnTheirKeptRows.At(h.upgrades.level) {
+		e.Rows = slices.DeleteFunc(e.Rows, func(row entry.Row) bool { return tables[row.Table].Kept && tables[row.Table].Name == tables[id].Name })
+	}
 }
 
 func (h *host) KeptRow(key []byte, former int) ([]byte, bool, error) {

@@ -40,7 +40,7 @@ func (m *Machine) partsFit(c *Command, d *schema.Description) bool {
 			return false
 		}
 	}
-	return (!c.Repair || m.repairFits(d)) && m.registryHasRoom(c, d)
+	return (!c.Repair || m.repairFits(c, d)) && m.registryHasRoom(c, d)
 }
 
 // keepsSheets refuses a module that would empty a sheet only because it was sent without rows.
@@ -71,14 +71,14 @@ func (m *Machine) tableFollows(t, stored *schema.Table) bool {
 }
 
 // repairFits checks that a repair can take over the running pass.
-func (m *Machine) repairFits(d *schema.Description) bool {
+func (m *Machine) repairFits(c *Command, d *schema.Description) bool {
 	r, g := m.upgrades.registry, m.upgrades.migration
 	if ids := r.Converts(d); len(ids) > 0 {
 		t := &r.Tables[ids[0]]
 		m.refuse(protocol.WrongLayout, "a repair keeps layout %d of table %s, and the module raises it", t.Layout, t.Name)
 		return false
 	}
-	if g == nil {
+	if g == nil || c.sparesPass {
 		return true
 	}
 	began := m.upgrades.versions[g.began-1].Description
@@ -115,7 +115,7 @@ func (m *Machine) jobFits(name string, began, d *schema.Description) bool {
 func (m *Machine) registryHasRoom(c *Command, d *schema.Description) bool {
 	u := *m.upgrades
 	next := Version{Number: u.active().Number + 1, Repair: c.Repair, Description: d}
-	m.planPass(&u, &next, c.KeepOld, 0)
+	m.planPass(&u, &next, c, 0)
 	u.versions = append(slices.Clip(u.versions), next)
 	u.setRegistry(*u.registry)
 	err := u.registry.check()
@@ -126,12 +126,12 @@ func (m *Machine) registryHasRoom(c *Command, d *schema.Description) bool {
 }
 
 // planPass begins the migration that a version needs, or hands the running pass to a repair, before the version is appended to u.
-func (m *Machine) planPass(u *upgrades, next *Version, keepOld bool, last uint64) {
+func (m *Machine) planPass(u *upgrades, next *Version, c *Command, last uint64) {
 	r, d := *u.registry, next.Description
 	var g migration
 	switch tables := r.Converts(d); {
 	case next.Repair && u.migration != nil:
-		g = m.repairedPass(&r, next)
+		g = m.repairedPass(&r, next, c.sparesPass)
 	case len(tables) == 0:
 		return
 	case m.table.Len() == 0:
@@ -139,11 +139,11 @@ func (m *Machine) planPass(u *upgrades, next *Version, keepOld bool, last uint64
 		return
 	default:
 		total := m.table.Len()
-		g.Migration = Migration{Version: next.Number, From: u.layout(), To: d.Layout, StartedAt: m.time, Total: total, Left: total, Tables: tables}
+		g.Migration = Migration{Version: next.Number, From: u.layout(), To: d.Layout, StartedAt: m.activationTime(next), Total: total, Left: total, Tables: tables}
 		g.began = next.Number
 		r.restamps += uint32(flag(g.From == g.To))
 	}
-	if g.KeepOld = keepOld; keepOld {
+	if g.KeepOld = c.KeepOld; c.KeepOld {
 		for _, id := range g.Tables {
 			position, _ := d.Table(r.Tables[id].Name)
 			r.keep(r.Tables[id].Name, d.Tables[position].Layout-1)
@@ -153,14 +153,15 @@ func (m *Machine) planPass(u *upgrades, next *Version, keepOld bool, last uint64
 }
 
 // repairedPass returns the running pass as a repair takes it over. Its sweep starts again, to retry the stuck entries.
-// The new code sees the old time, like the entries that were passed before it.
-func (m *Machine) repairedPass(r *Registry, repair *Version) migration {
+// The new code sees the old time, like the entries that were passed before it. A pass that is spared keeps its code.
+func (m *Machine) repairedPass(r *Registry, repair *Version, spared bool) migration {
 	g := *m.upgrades.migration
 	g.Left, g.Stuck, g.StuckKeys, g.Swept = m.unconverted(), 0, nil, false
 	g.Paused, g.cursor, g.repairNeeded = g.Paused && release.RepairKeepsPause.At(m.upgrades.level), "", false
-	if g.Kind != Dropping {
-		g.Version = repair.Number
+	if spared || g.Kind == Dropping {
+		return g
 	}
+	g.Version = repair.Number
 	if g.Kind == RunningJob {
 		if _, found := repair.Description.Job(r.lastJob().Name); !found {
 			r.Jobs = slices.Clone(r.Jobs)

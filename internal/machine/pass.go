@@ -8,6 +8,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -15,7 +16,8 @@ import (
 
 // runPass takes an entry through the running pass, or stops it there.
 func (s *settler) runPass(key []byte, e *entry.Entry, done *settlement) (err error) {
-	switch g := s.step.upgrades.migration; {
+	u, fuel := s.step.upgrades, s.fuel
+	switch g := u.migration; {
 	case s.spent >= catchUpFuel:
 		done.stopped = errCatchingUp
 	case g.Kind == Dropping:
@@ -27,6 +29,10 @@ func (s *settler) runPass(key []byte, e *entry.Entry, done *settlement) (err err
 	}
 	if err != nil {
 		s.converter.close()
+	}
+	// A conversion that fails makes no progress, so to count it could keep a call catching up for ever.
+	if done.stopped == nil && release.PassesCountAsCatchingUp.At(u.level) {
+		s.spent += s.fuel - fuel
 	}
 	return err
 }
@@ -104,10 +110,27 @@ func (s *settler) convertRows(key []byte) (result sandbox.Result, err error) {
 			s.step.events = s.step.events[:0]
 		}
 	}
-	if len(g.kept) > 0 && !g.KeepOld && int64(e.Bound()) > u.limits.RecordBytes {
+	if !g.KeepOld {
+		u.shedKept(e)
+	}
+	return result, nil
+}
+
+// shedKept makes room in a converted entry that is too large. It first loses the rows that the running migration keeps.
+// Only a repair takes those of earlier migrations too, the oldest first.
+func (u *upgrades) shedKept(e *entry.Entry) {
+	g, tooLarge := u.migration, func() bool { return int64(e.Bound()) > u.limits.RecordBytes }
+	if len(g.kept) > 0 && tooLarge() {
 		for _, kept := range g.kept {
 			e.DeleteRow(kept)
 		}
 	}
-	return result, nil
+	if g.Version == g.began || !release.RepairShedsAnyKeptRow.At(u.level) {
+		return
+	}
+	for id, t := range u.registry.Tables {
+		if t.Kept && tooLarge() {
+			e.DeleteRow(uint8(id))
+		}
+	}
 }

@@ -84,7 +84,7 @@ func TestARaiseIsTheSameForEveryReplica(t *testing.T) {
 			receipts = append(receipts, m.receipt)
 		}
 	}
-	for _, want := range []string{protocol.RecordStuck, protocol.NotRelayed, protocol.DeadlineTooFar, "converting the records has taken them past"} {
+	for _, want := range []string{protocol.RecordStuck, protocol.NotRelayed, protocol.DeadlineTooFar, "would take the records too far past"} {
 		if !slices.ContainsFunc(receipts, func(r string) bool { return strings.Contains(r, want) }) {
 			t.Errorf("no history met %q", want)
 		}

@@ -64,3 +64,10 @@ func (c *Catalog) RollbackSkipsConversions() bool {
 	return obstacle == nil && !release.WritesAwaitConversions.At(c.Level) && c.dropsRepair(v) &&
 		c.Migration.From != c.Migration.To && !c.upgrades.convertsOnlyTheRecord()
 }
+
+// RepairWouldTakeJob reports whether a job with some id would be a new one, and meet a repair that was scheduled for something else.
+func (c *Catalog) RepairWouldTakeJob(id string) bool {
+	s := c.Schedule
+	return !release.RepairsSpareLaterPasses.At(c.Level) && s.Pending() && s.Repair && s.Replaces == c.Active().Number &&
+		!slices.ContainsFunc(c.Jobs, func(j JobRun) bool { return j.ID == id })
+}

@@ -30,6 +30,9 @@ type Schedule struct {
 	// These are from level 4 on.
 	converts bool // it changes the layout of some table
 	late     bool // calls may have run since its time, so it owns only the timers that are due after it is activated
+
+	// sparesPass says that a pass has begun since it was scheduled, so that none which it was meant to repair is left. It is from level 5 on.
+	sparesPass bool
 }
 
 // Pending reports whether s is still to be judged. It may be nil.
@@ -162,7 +165,8 @@ func (m *Machine) applyOnSchedule(d *draft) error {
 func (m *Machine) keepSchedule() error {
 	s := m.upgrades.schedule
 	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation, Rises: s.Rises, KeepOld: s.KeepOld}
-	if !m.Catalog().Repairable() && release.LateRepairUpgrades.At(m.upgrades.level) {
+	c.sparesPass = s.sparesPass
+	if (!m.Catalog().Repairable() || s.sparesPass && len(m.Catalog().Timers) == 0) && release.LateRepairUpgrades.At(m.upgrades.level) {
 		c.Repair = false // Nothing is left to convert, and its rules are still wanted.
 	}
 	d, err := m.judge(c)

@@ -43,7 +43,7 @@ const (
 )
 
 // errCatchingUp says that an entry has more steps outstanding than one command may run.
-var errCatchingUp = errors.New("a key has more overdue timers than one call may run; some have now run, so try again")
+var errCatchingUp = errors.New("the call's keys have more timers, jobs or conversions due than one call may run; some have now run, so try again")
 
 // A settler runs steps. It changes only itself, and the entries that it is given.
 type settler struct {

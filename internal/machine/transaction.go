@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
 )
 
 // A store is where a transaction reads its entries, and writes them in the end. See table.Recorder.
@@ -171,7 +172,7 @@ func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
 	return value, found, nil
 }
 
-// Put, PutRow and Emit check what only a call can get wrong: the key of a step is one that is stored.
+// Put, PutRow, SetTimer and Emit check what only a call can get wrong: the key of a step is one that is stored.
 func (tx *transaction) Put(key, value []byte) error { return tx.PutRow(key, entry.Records, value) }
 
 func (tx *transaction) PutRow(key []byte, table int, value []byte) error {
@@ -186,6 +187,13 @@ func (tx *transaction) PutRow(key []byte, table int, value []byte) error {
 		tx.put(e, table, value)
 	}
 	return err
+}
+
+func (tx *transaction) SetTimer(key []byte, timer int, at int64) error {
+	if at != 0 && !tx.keyFits(key) && release.TimersCheckTheirKeys.At(tx.upgrades.level) {
+		return tx.badKey(key)
+	}
+	return tx.host.SetTimer(key, timer, at)
 }
 
 func (tx *transaction) Emit(key []byte, event int, value []byte) error {
@@ -225,42 +233,6 @@ func (tx *transaction) roomNeeded() int64 {
 		return noRoom
 	}
 	return tx.growth + tx.converted + tx.upgrades.withheld(tx.added > 0)
-}
-
-// fitSteps drops the results of steps if they would overdraw the quota too far. It refuses the command if its writes need those,
-// or if they are all that it does.
-func (tx *transaction) fitSteps(room int64) {
-	if tx.converted == 0 || tx.stepsFit(room) {
-		return
-	}
-	tx.dropSteps(func(r *touched) bool { return !r.written || tx.outcome != OK })
-	onlySettles := tx.wake || tx.outcome == Refused && tx.reason == protocol.CatchingUp
-	if !onlySettles && tx.stepsFit(room) {
-		return
-	}
-	*tx.execution = execution{wake: tx.wake, steps: tx.steps}
-	tx.refuseForNow(protocol.StateFull, "%s", tx.upgrades.whyOverdrawn())
-	tx.dropSteps(func(*touched) bool { return true })
-}
-
-func (tx *transaction) stepsFit(room int64) bool {
-	growth := tx.converted
-	if tx.outcome == OK {
-		growth += min(tx.growth, 0) // so that deletes go on
-	}
-	needs := tx.upgrades.roomToConvert(growth, tx.upgrades.ceiling.Records)
-	if needs <= room {
-		tx.needs = max(tx.needs, needs)
-	}
-	return needs <= room
-}
-
-func (tx *transaction) dropSteps(drops func(*touched) bool) {
-	for i := range tx.touched {
-		if r := &tx.touched[i]; r.changed && drops(r) {
-			r.changed, tx.converted = false, tx.converted-r.grown
-		}
-	}
 }
 
 // end stores the call's writes and events if it succeeded. Its steps stay whatever became of it, if they fit, since no command can tell.

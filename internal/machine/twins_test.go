@@ -92,12 +92,13 @@ func (s *twinSearch) call(a *twin, call string) (answer string) {
 func (s *twinSearch) callAll(family []*twin, call string) {
 	answers := map[string]string{}
 	for _, a := range family {
+		version := s.m.Catalog().Active().Number // which a call that fails a probation changes
 		answer := s.call(a, call)
 		if answer == "" {
 			continue
 		}
 		if call != "look" {
-			a.accepted += fmt.Sprintln(s.draws)
+			a.accepted += fmt.Sprintln(s.draws, version)
 		}
 		answer += "\n" + s.published(a)
 		if other, found := answers[a.accepted]; found && other != answer {
@@ -239,7 +240,7 @@ func TestEqualAccountsEndEqual(t *testing.T) {
 	for seed := range uint64(*twinSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if err := searchTwins(t, release.Highest, seed, "quota|ceiling"); err != nil {
+			if err := searchTwins(t, release.Highest, seed, "nothing"); err != nil {
 				t.Fatal(err)
 			}
 		})

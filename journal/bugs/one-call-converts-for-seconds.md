@@ -6,10 +6,9 @@
 
 **Cause.** Only the number of records is bounded, and not the sum of their fuel.
 
-**Fix.** None, and none was built. A bound on the sum must fail or refuse a call that succeeds once the sweep has passed its records. So a command could tell whether the sweep came first, which [is promised never to happen](../convert-on-touch.md).
-Nor would it bound the stall: 128 calls of the same rules in one batch take as long, with no migration. Less fuel for each conversion would leave records stuck that convert today.
-What remains is a new host level with other prices. [Every price of a load that we measured](../sandbox.md#fuel) either leaves seconds or fails honest rules. A charge for each distinct chunk that is read is untried. Only an operator can install such rules, and an upgrade removes them.
+**Fix.** From level 5, the fuel of jobs and conversions counts with that of timers, up to 16 million for a call. Beyond that the call gets `catching_up`, and what it ran is stored.
+We first held that any bound would show whether the sweep came first. A retryable refusal shows that to no call that runs.
 
-**Test.** This is a stated limit. `TestOneCallConvertsOnlyTheRecordsThatItMayTouch` holds the bound, and that the answer does not show the sweep.
+**Test.** `TestOneCallConvertsOnlyTheRecordsThatItMayTouch` holds both bounds, and that the answer does not show the sweep.
 
-**Cost.** None.
+**Cost.** A call on many keys with costly conversions takes several tries.

@@ -8,6 +8,7 @@
 //	w  the SIMs have another type
 //	v  the job has other arguments
 //	p  the conversion puts a SIM, and spoils the note
+//	l  the lines have layout 2
 //	k  the conversion keeps the balance
 //	m  the conversion mends the note, from the kept row of layout 1
 package main
@@ -57,7 +58,7 @@ var (
 	accounts = sdk.Records[Account]()
 	before   = sdk.Former[Account]("record", 1)
 	sims     = sdk.NewTable[SIM]("sim", uint32(name()[2]-'0'))
-	lines    = sdk.NewList[Line](accounts, "lines", 1, 3)
+	lines    = sdk.NewList[Line](accounts, "lines", uint32(1+strings.Count(name()[3:], "l")), 3)
 	tick     = accounts.Timer("tick")
 	once     = accounts.Timer("once")
 	noted    = sdk.NewEvent[Noted]("noted")
@@ -209,6 +210,13 @@ func tell(tx sdk.Tx[Account], c Args) {
 	noted.Emit(tx.At(c.Key), &Noted{"tell", tx.Now() / second, a.Balance})
 }
 
+func empty(tx sdk.Tx[Account], c Args) { lines.Set(tx.At(c.Key), nil) }
+
+func blink(tx sdk.Tx[Account], c Args) {
+	once.Set(tx.At(c.Other), second)
+	once.Set(tx.At(c.Other), 0)
+}
+
 // These write without reading.
 
 func replace(tx sdk.Tx[Account], c Args) { tx.Put(c.Key, &Account{c.Amount, c.Note}) }
@@ -222,6 +230,9 @@ func erase(tx sdk.Tx[Account], c Args) {
 
 func parts() []sdk.Part {
 	all := []sdk.Part{lines, noted}
+	if has("l") {
+		all[0] = sdk.Convert(lines, func(_ sdk.Entry, l *Line) Line { return *l })
+	}
 	if !has("t") {
 		all = append(all, tick.Runs(runTick))
 	}
@@ -249,7 +260,7 @@ func parts() []sdk.Part {
 func init() {
 	sdk.Register(sdk.Rules[Account]{Name: "bank", Label: name(), Layout: layout, Parts: parts(), Methods: []sdk.Method[Account]{
 		sdk.Read("look", "", look), sdk.Write("open", "", open), sdk.Write("arm", "", arm), sdk.Write("pay", "", pay), sdk.Write("link", "", link),
-		write("mark", mark), write("tell", tell), write("replace", replace), write("forget", forget), write("erase", erase),
+		write("mark", mark), write("empty", empty), write("blink", blink), write("tell", tell), write("replace", replace), write("forget", forget), write("erase", erase),
 		sdk.Write("close", "", func(tx sdk.Tx[Account], c Args) (struct{}, error) {
 			tx.Get(c.Key)
 			tx.Delete(c.Key)
