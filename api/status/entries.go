@@ -47,6 +47,8 @@ type Timers struct {
 	// LagSeconds is how long the most overdue timer has been due. It leaves out those that wait for a later version.
 	LagSeconds float64 `json:"lag_seconds"`
 	Timers     []Timer `json:"timers"`
+	// RepairNeeded says that a repair was rolled back before all the timers that it took over had run.
+	RepairNeeded bool `json:"repair_needed,omitempty"`
 	// RepairReorders says which steps a repair would now put out of order, so that it is refused. It is empty from format level 5 on.
 	RepairReorders string `json:"repair_reorders,omitempty"`
 }
@@ -62,10 +64,14 @@ type Timer struct {
 	Undeclared bool `json:"undeclared,omitempty"`
 }
 
-// Alarms has one for each timer that has failed. t may be nil.
+// Alarms has one for each timer that has failed, and one if timers await a repair. t may be nil.
 func (t *Timers) Alarms() (alarms []string) {
 	if t == nil {
 		return nil
+	}
+	if t.RepairNeeded {
+		alarms = append(alarms, "a repair was rolled back before all the timers that it took over had run. Neither its code nor the earlier is trusted, "+
+			"so those timers wait, and calls on their keys are refused. Run `rulebook upgrade RULES --repair` with rules whose timers are right")
 	}
 	for _, timer := range t.Timers {
 		if timer.Failed > 0 {

@@ -110,7 +110,9 @@ func (m *Machine) nameFits(d *schema.Description) bool {
 
 func (m *Machine) hasConversion() bool {
 	c := m.Catalog()
-	if c.RepairNeeded {
+	if c.RepairNeeded && c.Migration.Kind == RunningJob {
+		m.refuse(protocol.RepairNeeded, "%s, so the job has no code; choose some by upgrading with a repair, and then resume the sweep", c.DroppedRepair())
+	} else if c.RepairNeeded {
 		m.refuse(protocol.RepairNeeded, "%s, so the migration has no conversion; choose one by upgrading with a repair, and then resume the sweep", c.DroppedRepair())
 	}
 	return !c.RepairNeeded

@@ -188,12 +188,13 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 	if d.flag() {
 		u.migration = decodeMigration(d)
 		d.require(u.migration.Version > 0 && int(u.migration.Version) <= len(u.versions))
-		d.require(!u.migration.repairNeeded || release.DroppedRepairHolds.At(u.level))
+		d.require(u.migration.state != awaitsRepair || release.DroppedRepairHolds.At(u.level))
 	}
 	if d.flag() {
 		u.schedule = decodeSchedule(d, u.level)
 	}
 	u.decodeSteps(d)
+	d.require(d.bad || u.checkPass() == nil)
 }
 
 func (s *Schedule) encode(e *encoder, level int) {
@@ -267,7 +268,7 @@ func (g *migration) encode(e *encoder) {
 	e.uint64(g.Left)
 	e.uint64(g.Stuck)
 	e.flag(g.Swept)
-	*e = append(*e, flag(g.Paused)+flag(g.repairNeeded)+2*flag(g.AwaitsRoom)) // either of the last two implies the first, and excludes the other
+	*e = append(*e, byte(g.state))
 	e.string(g.cursor)
 	e.count(len(g.StuckKeys))
 	for _, key := range g.StuckKeys {
@@ -280,9 +281,9 @@ func decodeMigration(d *decoder) *migration {
 		Version: d.uint32(), From: d.uint32(), To: d.uint32(), StartedAt: d.int64(),
 		Total: d.uint64(), Left: d.uint64(), Stuck: d.uint64(), Swept: d.flag(),
 	}}
-	pause := d.byte()
-	d.require(pause <= 3)
-	g.Paused, g.repairNeeded, g.AwaitsRoom, g.cursor = pause > 0, pause == 2, pause == 3, d.string()
+	g.enter(passState(d.byte()))
+	d.require(g.state <= awaitsRoom)
+	g.cursor = d.string()
 	for range d.count() {
 		g.StuckKeys = append(g.StuckKeys, d.string())
 	}

@@ -59,6 +59,7 @@ func (c *Catalog) DescribeTimers(contents *Contents, now int64) *status.Timers {
 		return nil
 	}
 	all := &status.Timers{Paused: c.TimersPaused, LagSeconds: time.Duration(now - min(contents.Earliest, now)).Seconds(), Timers: []status.Timer{}}
+	all.RepairNeeded = c.anyTimerHeld(contents)
 	all.RepairReorders = c.repairReorders(contents, now)
 	for id := range c.Timers {
 		all.Timers = append(all.Timers, c.countTimers(uint8(id), contents))

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
@@ -123,9 +124,9 @@ func (s *meeting) show(what string, keys []string) (lines []string) {
 	case "bytes":
 		return []string{fmt.Sprint(usage.Bytes)}
 	case "reorders":
-		s.m.Scan(Scan{Now: s.now, Most: 100, Again: true})
-		contents := s.m.Contents()
-		return []string{cmp.Or(c.DescribeTimers(&contents, s.now).RepairReorders, "none")}
+		return []string{cmp.Or(s.timers().RepairReorders, "none")}
+	case "held":
+		return []string{fmt.Sprint(s.timers().RepairNeeded)}
 	case "probation":
 		return []string{pairs("verdict", c.Active().Probation.Verdict, "calls", usage.Probation.Calls, "failures", usage.Probation.Failures)}
 	case "pass":
@@ -144,6 +145,12 @@ func (s *meeting) show(what string, keys []string) (lines []string) {
 		lines = append(lines, key+": "+s.showKey(what, key))
 	}
 	return lines
+}
+
+func (s *meeting) timers() *status.Timers {
+	s.m.Scan(Scan{Now: s.now, Most: 100, Again: true})
+	contents := s.m.Contents()
+	return s.m.Catalog().DescribeTimers(&contents, s.now)
 }
 
 func (s *meeting) showKey(what, key string) string {

@@ -25,16 +25,6 @@ func TestASequencesAnswerOutlastsASnapshot(t *testing.T) {
 	}
 }
 
-func TestARepairThatWasRolledBackRunsNoMoreSteps(t *testing.T) {
-	if known.Bug(t, "the repair's code ran after its rollback") {
-		return
-	}
-	said := (&meeting{t: t}).play("start b11x\nopen a tick=1\nat 2\nupgrade a11 repair\nrollback\nat 5\nlook a\n")
-	if strings.Contains(said, "a timer:tick v2") {
-		t.Errorf("the repair's code ran after its rollback:\n%s", said)
-	}
-}
-
 func TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked(t *testing.T) {
 	if known.Bug(t, `of the shop's 200 calls, \d+ were refused`) {
 		return

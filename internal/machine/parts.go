@@ -157,7 +157,11 @@ func (m *Machine) planPass(u *upgrades, next *Version, c *Command, last uint64) 
 func (m *Machine) repairedPass(r *Registry, repair *Version, spared bool) migration {
 	g := *m.upgrades.migration
 	g.Left, g.Stuck, g.StuckKeys, g.Swept = m.unconverted(), 0, nil, false
-	g.Paused, g.cursor, g.repairNeeded = g.Paused && release.RepairKeepsPause.At(m.upgrades.level), "", false
+	if g.cursor = ""; !release.RepairKeepsPause.At(m.upgrades.level) {
+		g.enter(sweeping)
+	} else if g.state == awaitsRepair {
+		g.enter(awaitsOperator)
+	}
 	if spared || g.Kind == Dropping {
 		return g
 	}

@@ -44,6 +44,10 @@ func (s *settler) runJob(key []byte, e *entry.Entry, done *settlement) error {
 	if _, found := e.Row(job.Table); !found || job.Stopped {
 		return nil
 	}
+	if g.state == awaitsRepair {
+		done.stopped = held(key, "job:"+job.Name)
+		return nil
+	}
 	if err := s.beginStep(&s.converter, e, u.place(g.began, g.StartedAt).version, g.Version); err != nil {
 		return err
 	}
@@ -65,7 +69,7 @@ func (s *settler) convert(key []byte, e *entry.Entry, done *settlement) error {
 	if !slices.ContainsFunc(e.Rows, func(r entry.Row) bool { return slices.Contains(g.Tables, r.Table) }) {
 		return nil
 	}
-	if g.repairNeeded {
+	if g.state == awaitsRepair {
 		done.stopped = g.stuck(key, protocol.RepairNeeded, nil)
 		return nil
 	}

@@ -66,10 +66,26 @@ func (u *upgrades) nextTimer(e *entry.Entry, until instant) (next entry.Timer, f
 // timerCode returns the version whose code runs the timers that have their place under a version.
 // A repair that came during a migration cannot read an entry in the old layout.
 func (u *upgrades) timerCode(place uint32, oldLayout bool) uint32 {
-	if oldLayout {
-		return max(place, u.registry.oldLayoutRepair)
+	switch {
+	case !oldLayout:
+		return max(place, u.registry.repair)
+	case place > u.registry.oldLayoutRepair:
+		return place
 	}
-	return max(place, u.registry.repair)
+	return u.registry.oldLayoutCode
+}
+
+// findRepairs derives, from the versions, what a registry knows of repairs beside the latest.
+func (u *upgrades) findRepairs(r *Registry) {
+	r.repairDropped, r.oldLayoutRepair = u.rolledBack(r.repair), 0
+	for _, v := range u.versions[:r.Converted] {
+		if v.Repair {
+			r.oldLayoutRepair = v.Number
+		}
+	}
+	if r.oldLayoutCode = r.oldLayoutRepair; r.repair > r.Converted && u.rolledBack(r.oldLayoutRepair) {
+		r.oldLayoutCode = r.Converted - 1 // The repair that ends the hold cannot read that layout, so the last rules that can stand in.
+	}
 }
 
 // converting reports whether the entries that await the running pass are in an old layout.

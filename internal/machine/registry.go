@@ -27,9 +27,11 @@ type Registry struct {
 
 	starts   []int64 // for each version, the first due time that it owns; 0 for one from below level 4
 	restamps uint32  // passes that have left the records' layout as it was
-	repair   uint32  // the latest version that is a repair; it runs the timers that were outstanding then, even after a rollback
+	repair   uint32  // the latest version that is a repair; it runs the timers that were outstanding then
 
+	repairDropped   bool       // see held.go
 	oldLayoutRepair uint32     // the latest repair before Converted
+	oldLayoutCode   uint32     // the version that runs what that repair took over
 	bindings        []*binding // of each version
 	sum             table.Sum
 }
@@ -97,6 +99,14 @@ func (r *Registry) findKept(name string, layout uint32) int {
 	return slices.IndexFunc(r.Tables, func(t Table) bool { return t.Kept && t.Layout == layout && t.Name == name })
 }
 
+func (r *Registry) hasTable(version uint32, id uint8) bool {
+	return slices.Contains(r.bindings[version-1].tables, id)
+}
+
+func (r *Registry) hasTimer(version uint32, id uint8) bool {
+	return slices.Contains(r.bindings[version-1].timers, id)
+}
+
 // Converts returns the ids of the tables whose layouts some rules would change.
 func (r *Registry) Converts(d *schema.Description) (ids []uint8) {
 	for _, t := range d.Tables {
@@ -133,12 +143,7 @@ func (u *upgrades) setRegistry(r Registry) {
 	for i := range u.versions {
 		r.bindings = append(r.bindings, r.bind(&u.versions[i]))
 	}
-	r.oldLayoutRepair = 0
-	for _, v := range u.versions[:r.Converted] {
-		if v.Repair {
-			r.oldLayoutRepair = v.Number
-		}
-	}
+	u.findRepairs(&r)
 	r.starts = append(make([]int64, len(u.versions)-len(r.starts)), r.starts...)
 	r.Stamp = u.layout() + r.restamps
 	var e encoder

@@ -19,7 +19,7 @@ func (c *Catalog) repairReorders(contents *Contents, now int64) string {
 	g := c.upgrades.migration
 	switch {
 	case release.StepsKeepTheirPlaces.At(c.Level):
-	case g != nil && g.Kind == Converting && c.timersPrecede(g.began, contents):
+	case g != nil && g.Kind == Converting && (contents.Earliest < c.starts[g.began-1] || c.retriedBefore(g.began, contents)):
 		return "the conversion would overtake timers that were due before it"
 	case g != nil && g.Kind != Converting && c.timersWaitBehind(g, contents):
 		return "timers that wait for a later version would overtake the running job or drop"
@@ -29,17 +29,9 @@ func (c *Catalog) repairReorders(contents *Contents, now int64) string {
 	return ""
 }
 
-// timersPrecede reports whether some timer may be outstanding from before a version.
-func (c *Catalog) timersPrecede(version uint32, contents *Contents) bool {
-	return contents.Earliest < c.starts[version-1] || slices.ContainsFunc(contents.Waiting, func(w table.WaitCount) bool {
-		between := c.bindings[min(w.After, version-1) : version-1]
-		return slices.ContainsFunc(between, func(b *binding) bool { return slices.Contains(b.timers, w.ID) })
-	})
-}
-
 // timersWaitBehind reports whether some timer may have been due before a job or a drop, and yet have its place after it.
 func (c *Catalog) timersWaitBehind(g *migration, contents *Contents) bool {
-	lacked := func(id uint8) bool { return !slices.Contains(c.bindings[g.began-1].timers, id) }
+	lacked := func(id uint8) bool { return !c.hasTimer(g.began, id) }
 	for id, set := range contents.Timers {
 		if set > 0 && lacked(uint8(id)) && contents.Earliest <= g.StartedAt {
 			return true

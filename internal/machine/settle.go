@@ -121,6 +121,8 @@ func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *set
 			return nil
 		case s.spent >= catchUpFuel:
 			done.stopped = errCatchingUp
+		case u.holdsTimers() && u.tookOver(t) && u.registry.hasTimer(at.version, t.ID):
+			done.stopped = held(key, "timer:"+u.registry.Timers[t.ID].Name)
 		default:
 			if err := s.runTimer(key, e, t, at.version, u.timerCode(at.version, oldLayout)); err != nil {
 				return fmt.Errorf("running timer %s of %q: %w", u.registry.Timers[t.ID].Name, key, err)
@@ -136,7 +138,7 @@ func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *set
 func (s *settler) runTimer(key []byte, e *entry.Entry, t entry.Timer, place, code uint32) error {
 	u := s.step.upgrades
 	position := slices.Index(u.registry.bindings[code-1].timers, t.ID)
-	if position < 0 || !slices.Contains(u.registry.bindings[place-1].timers, t.ID) {
+	if position < 0 || !u.registry.hasTimer(place, t.ID) {
 		e.SetTimer(entry.Timer{ID: t.ID, Due: t.Due, After: place})
 		return nil
 	}

@@ -44,6 +44,7 @@ type upgrades struct {
 
 	sum     table.Sum
 	catalog *Catalog
+	broken  error // an invariant; the machine halts before its next block
 }
 
 func (u *upgrades) active() *Version { return &u.versions[len(u.versions)-1] }
@@ -86,8 +87,9 @@ func (m *Machine) publish(u upgrades) {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)
 	}
 	if u.migration != nil {
-		u.catalog.Migration, u.catalog.RepairNeeded = &u.migration.Migration, u.migration.repairNeeded
+		u.catalog.Migration, u.catalog.RepairNeeded = &u.migration.Migration, u.migration.state == awaitsRepair
 	}
+	u.broken = u.checkPass()
 	m.upgrades = &u
 }
 

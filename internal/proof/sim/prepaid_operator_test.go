@@ -148,7 +148,7 @@ func (p *business) tidyUp() {
 	if p.seen.Cramped {
 		p.insist(p.quota(ampleQuota))
 	}
-	if p.catalog.RepairNeeded {
+	if p.catalog.RepairNeeded || p.catalog.HoldsTimers() {
 		p.note("repaired again")
 		p.activate(twinOf(editionOf(p.catalog.Active())), machine.Command{Repair: true})
 	}
@@ -168,7 +168,7 @@ func (p *business) listDecisions() {
 	for _, v := range c.Versions {
 		asked := p.orders[v.Request]
 		p.seen.Versions = append(p.seen.Versions, steps.Version{
-			First: v.First, ActivatedAt: v.ActivatedAt, Edition: int64(editionOf(&v)), ScheduledAt: asked.At, KeepOld: asked.KeepOld, Repair: asked.Repair,
+			First: v.First, ActivatedAt: v.ActivatedAt, Edition: int64(editionOf(&v)), ScheduledAt: asked.At, KeepOld: asked.KeepOld, Repair: asked.Repair, Restores: v.Restores,
 		})
 	}
 	started := map[string]int{}

@@ -113,7 +113,7 @@ func (m *model) dueBy(key string, now int64) (turn, bool) {
 }
 
 func (m *model) settle(key string, now int64) {
-	for t, found := m.dueBy(key, now); found; t, found = m.dueBy(key, now) {
+	for t, found := m.dueBy(key, now); found && t.version != 0; t, found = m.dueBy(key, now) {
 		m.take(key, t)
 	}
 }
@@ -156,9 +156,8 @@ func (m *model) checkCall(c Call, events []Event) *Violation {
 	r := run{Version: m.Versions[version-1], number: version, now: c.Time, soon: time.Nanosecond}
 	outcome, reply, touched := m.call(&r, c.Method, c.Args)
 	maps.Copy(m.accounts, stored)
-	wrote := outcome == feed.OK && c.Method != "look"
 	for _, key := range touched {
-		if t, found := unpublished[key]; found && (wrote || !m.Cramped) {
+		if t, found := unpublished[key]; found {
 			return broken(Overdue, "%+v saw %s before %+v", c, key, t)
 		}
 	}

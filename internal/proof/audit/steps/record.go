@@ -88,6 +88,7 @@ type Version struct {
 	ActivatedAt, ScheduledAt int64
 	Edition, Surcharge       int64
 	KeepOld, Repair          bool
+	Restores                 uint32 // the version that a rollback returned to
 }
 
 // Job is a run of the job gift, as the cluster lists it.
@@ -107,7 +108,7 @@ type Record struct {
 	Complete bool
 	// AtRest has statuses from when the background had finished, and no timer was left to come due. They all have one index.
 	AtRest []status.Status
-	// Cramped says that the quota may have been full. A call that writes nothing may then see steps that are not stored, and run again later.
+	// Cramped says that the quota may have been full.
 	Cramped bool
 
 	lines   map[uint64]sighting

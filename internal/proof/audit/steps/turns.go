@@ -13,6 +13,7 @@ type pass struct {
 	version uint32
 	time    int64
 	job     *Job
+	spared  bool // by the next version
 }
 
 // passesOf returns them in order.
@@ -23,10 +24,25 @@ func passesOf(r *Record) (passes []pass) {
 		}
 	}
 	for i, j := range r.Jobs {
-		passes = append(passes, pass{j.Index + 1, r.versionAt(j.Index), j.Time, &r.Jobs[i]})
+		passes = append(passes, pass{j.Index + 1, r.versionAt(j.Index), j.Time, &r.Jobs[i], r.spares(j)})
 	}
 	slices.SortFunc(passes, func(a, b pass) int { return cmp.Compare(a.first, b.first) })
 	return passes
+}
+
+// spares reports whether a job keeps its code under a scheduled version. It must if it began after that was scheduled.
+// The record cannot say when that was, so any step that shows it decides for all.
+func (r *Record) spares(j Job) bool {
+	began := r.versionAt(j.Index)
+	if int(began) == len(r.Versions) || r.Versions[began].ScheduledAt == 0 {
+		return false
+	}
+	for index := r.Versions[began].First; index <= r.through; index++ {
+		if slices.ContainsFunc(r.lines[index].Steps, func(s Step) bool { return s.Name == "job:gift" && s.Time == j.Time && s.Version == began }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *model) passesBegun() (n int) {
@@ -47,11 +63,26 @@ func (r *Record) owner(due int64) uint32 {
 	return 1
 }
 
-// codeFor returns the version that runs a step which fell due under another: the latest repair since then that has its layout.
-func (m *model) codeFor(place uint32) uint32 {
+// lastRepair returns the latest repair since a version that has its layout, or else that version.
+func (m *model) lastRepair(place uint32) uint32 {
 	n := m.versionAt(m.index)
 	for n > place && !(m.Versions[n-1].Repair && m.Versions[n-1].layout() == m.Versions[place-1].layout()) {
 		n--
+	}
+	return n
+}
+
+// codeFor returns the version that runs a step which has its place under another, and a time. It is 0 while the step is held.
+func (m *model) codeFor(place uint32, time int64) uint32 {
+	n := m.lastRepair(place)
+	repair, later := m.Versions[n-1], m.Versions[n:m.versionAt(m.index)]
+	switch {
+	case !repair.Repair || !slices.ContainsFunc(later, func(v Version) bool { return v.Restores != 0 && v.Restores < n }):
+		return n
+	case slices.ContainsFunc(later, func(v Version) bool { return v.Repair }): // of a later layout, so the last of this one stands in
+		return n + uint32(slices.IndexFunc(later, func(v Version) bool { return v.layout() != repair.layout() }))
+	case m.owner(time) < n:
+		return 0
 	}
 	return n
 }
@@ -76,18 +107,21 @@ func (m *model) next(a account) (first turn, found bool) {
 	}
 	for id, t := range a.timers {
 		place := max(m.owner(t.due), t.setIn, t.failedIn+1)
-		for place <= active && !(m.Versions[place-1].has(id) && m.Versions[m.codeFor(place)-1].has(id)) {
+		for place <= active && !(m.Versions[place-1].has(id) && m.Versions[cmp.Or(m.codeFor(place, t.due), place)-1].has(id)) {
 			place++
 		}
 		if t.due != 0 && place <= active {
-			consider(turn{name: "timer:" + timerNames[id], place: place, version: m.codeFor(place), time: t.due, timer: id})
+			consider(turn{name: "timer:" + timerNames[id], place: place, version: m.codeFor(place, t.due), time: t.due, timer: id})
 		}
 	}
 	if !a.open || a.passes == m.passesBegun() {
 		return first, found
 	}
 	p := &m.passes[a.passes]
-	t := turn{name: "job:gift", place: p.version, version: m.codeFor(p.version), time: p.time, pass: p}
+	t := turn{name: "job:gift", place: p.version, version: p.version, time: p.time, pass: p}
+	if repair := m.lastRepair(p.version); repair > p.version+1 || repair > p.version && !p.spared {
+		t.version = m.codeFor(p.version, p.time)
+	}
 	if p.job != nil {
 		consider(t)
 	} else if !found || first.place >= p.version { // a version's timers need its layout
