@@ -3336,8 +3336,13 @@ func (x *SteerReply) GetIndex() uint64 {
 	return 0
 }
 
+// Only Jobs reads these fields.
 type ListRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for only the latest run with this id.
+	JobId string `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Asks for one page: 0 at first, and then the "next" of the page before, until a page has none.
+	From          *uint32 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3370,6 +3375,20 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
 	return file_rulebook_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ListRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *ListRequest) GetFrom() uint32 {
+	if x != nil && x.From != nil {
+		return *x.From
+	}
+	return 0
 }
 
 type ListReply struct {
@@ -3425,8 +3444,10 @@ type JobRequest struct {
 	// The job's arguments.
 	Json string `protobuf:"bytes,3,opt,name=json,proto3" json:"json,omitempty"`
 	// As in a Command.
-	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-	Deadline      int64  `protobuf:"fixed64,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Id       []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline int64  `protobuf:"fixed64,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Runs the job with job_id again, on only the keys for which it failed. The name and the arguments are then not read.
+	Retry         bool `protobuf:"varint,6,opt,name=retry,proto3" json:"retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3494,6 +3515,13 @@ func (x *JobRequest) GetDeadline() int64 {
 		return x.Deadline
 	}
 	return 0
+}
+
+func (x *JobRequest) GetRetry() bool {
+	if x != nil {
+		return x.Retry
+	}
+	return false
 }
 
 type DropRequest struct {
@@ -6033,17 +6061,21 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"\"\n" +
 	"\n" +
 	"SteerReply\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\r\n" +
-	"\vListRequest\"\x1f\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"F\n" +
+	"\vListRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x17\n" +
+	"\x04from\x18\x02 \x01(\rH\x00R\x04from\x88\x01\x01B\a\n" +
+	"\x05_from\"\x1f\n" +
 	"\tListReply\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\tR\x04json\"w\n" +
+	"\x04json\x18\x01 \x01(\tR\x04json\"\x8d\x01\n" +
 	"\n" +
 	"JobRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04json\x18\x03 \x01(\tR\x04json\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x1a\n" +
-	"\bdeadline\x18\x05 \x01(\x10R\bdeadline\"O\n" +
+	"\bdeadline\x18\x05 \x01(\x10R\bdeadline\x12\x14\n" +
+	"\x05retry\x18\x06 \x01(\bR\x05retry\"O\n" +
 	"\vDropRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
@@ -6480,6 +6512,7 @@ func file_rulebook_proto_init() {
 		return
 	}
 	file_rulebook_proto_msgTypes[10].OneofWrappers = []any{}
+	file_rulebook_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

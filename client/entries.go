@@ -39,16 +39,39 @@ func (c *Client) StuckTimers(ctx context.Context) (StuckTimers, error) {
 
 // Jobs lists every job that was ever started, the oldest first. It is linearizable.
 func (c *Client) Jobs(ctx context.Context) ([]Job, error) {
-	all, err := list[status.JobList](ctx, c, api.RulebookClient.Jobs)
-	return all.Jobs, err
+	all := []Job{}
+	for from := uint32(0); ; {
+		page, err := listSome[status.JobList](ctx, c, api.RulebookClient.Jobs, &api.ListRequest{From: new(from)})
+		if err != nil {
+			return nil, err
+		}
+		if all, from = append(all, page.Jobs...), page.Next; from == 0 {
+			return all, nil
+		}
+	}
+}
+
+// Job returns the latest run with an id, which is a retry if there has been one. It is linearizable.
+func (c *Client) Job(ctx context.Context, id string) (job Job, found bool, err error) {
+	some, err := listSome[status.JobList](ctx, c, api.RulebookClient.Jobs, &api.ListRequest{JobId: id})
+	for _, j := range some.Jobs { // A replica of release 1.3.0 lists them all.
+		if j.ID == id {
+			job, found = j, true
+		}
+	}
+	return job, found, err
 }
 
 type lister func(api.RulebookClient, context.Context, *api.ListRequest, ...grpc.CallOption) (*api.ListReply, error)
 
-func list[T any](ctx context.Context, c *Client, ask lister) (result T, err error) {
+func list[T any](ctx context.Context, c *Client, ask lister) (T, error) {
+	return listSome[T](ctx, c, ask, &api.ListRequest{})
+}
+
+func listSome[T any](ctx context.Context, c *Client, ask lister, request *api.ListRequest) (result T, err error) {
 	var reply *api.ListReply
 	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) (err error) {
-		reply, err = ask(rpc, ctx, &api.ListRequest{})
+		reply, err = ask(rpc, ctx, request)
 		return err
 	})
 	if err == nil {
@@ -71,7 +94,15 @@ func (c *Client) ResumeTimers(ctx context.Context) error {
 //
 // The cluster keeps the id for ever. So it is safe to repeat: the same job with the same arguments starts nothing more, and any other is refused.
 func (c *Client) StartJob(ctx context.Context, name, id string, args json.RawMessage) error {
-	request := &api.JobRequest{Name: name, JobId: id, Json: string(args)}
+	return c.startJob(ctx, &api.JobRequest{Name: name, JobId: id, Json: string(args)})
+}
+
+// RetryJob runs an ended job again, under the active version, on only the keys for which it failed. It is safe to repeat.
+func (c *Client) RetryJob(ctx context.Context, id string) error {
+	return c.startJob(ctx, &api.JobRequest{JobId: id, Retry: true})
+}
+
+func (c *Client) startJob(ctx context.Context, request *api.JobRequest) error {
 	return c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
 		_, err := rpc.StartJob(ctx, request)
 		return err

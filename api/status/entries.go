@@ -102,7 +102,8 @@ type StuckTimer struct {
 
 // JobList is what GET /v1/jobs answers. The oldest comes first.
 type JobList struct {
-	Jobs []Job `json:"jobs"`
+	Jobs []Job  `json:"jobs"`
+	Next uint32 `json:"next,omitempty"` // where the next page begins, if pages were asked for and there is one
 }
 
 // JobState says how far a job is.
@@ -126,6 +127,7 @@ type Job struct {
 	StartedAt time.Time       `json:"started_at"`
 	State     JobState        `json:"state"`
 	Stopped   bool            `json:"stopped,omitempty"` // by a repair that lacks the job, so the keys that it had yet to reach were skipped
+	Retry     bool            `json:"retry,omitempty"`   // of the keys for which the run before, with the same ID, failed
 	// Total counts the keys that there were at its start, with or without a row of its table. It has got past Done of them, and failed for Failed.
 	Total  uint64 `json:"total"`
 	Done   uint64 `json:"done"`

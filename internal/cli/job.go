@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"example.com/rulebook/api/status"
@@ -17,6 +16,7 @@ type jobCommand struct {
 	Name      string `arg:"" optional:"" help:"One of the jobs that rulebook describe lists. Without it, the jobs so far are listed."`
 	Arguments string `arg:"" optional:"" name:"json" default:"{}" help:"Its arguments as a JSON object, or - to read them from standard input."`
 	ID        string `placeholder:"ID" help:"Your name for this run. The cluster keeps it for ever, and starts no second job under it."`
+	Retry     string `placeholder:"ID" help:"Run the job with this id again, under the active rules, on only the keys for which it failed."`
 	// DryRun shows what a job would do to the live rows, and changes nothing. It is off because the command is meant to run the job.
 	// Set it to review a job beforehand. Its gain was not measured. See journal/steps-from-outside.md.
 	DryRun bool `help:"Say what the job would do, and change nothing."`
@@ -30,7 +30,9 @@ type jobCommand struct {
 // Validate implements kong's check of a command line.
 func (c *jobCommand) Validate() error {
 	switch {
-	case c.Name == "" && (c.ID != "" || c.DryRun || c.NoWait):
+	case c.Retry != "" && (c.Name != "" || c.ID != "" || c.DryRun):
+		return errors.New("--retry takes only the id of the job that failed: no name, arguments, --id or --dry-run")
+	case c.Retry == "" && c.Name == "" && (c.ID != "" || c.DryRun || c.NoWait):
 		return errors.New("name the job")
 	case c.Name != "" && c.ID == "" && !c.DryRun:
 		return errors.New("give this run a name with --id, so that repeating the command cannot run the job twice")
@@ -41,10 +43,11 @@ func (c *jobCommand) Validate() error {
 func (*jobCommand) Help() string {
 	return `A job runs once on every row that its table has at the start. Every later call sees the result at once, and the background gets to the other rows at up to 50,000 a second. It cannot be undone, so try it with --dry-run first. At a terminal, the command asks before it starts one.
 
-The command waits until the job has ended or is paused, and fails if the job failed for any key. If it is interrupted, the cluster carries on: repeat it to follow the job again. ` + "`rulebook migration pause`" + ` stops the background.
+The command waits until the job has ended or is paused, and fails if the job failed for any key, or a repair stopped it. Once the rules are corrected, --retry runs it on the keys for which it failed. If it is interrupted, the cluster carries on: repeat it to follow the job again. ` + "`rulebook migration pause`" + ` stops the background.
 
 	rulebook job goodwill '{"region": 4, "amount": 500}' --dry-run
 	rulebook job goodwill --id outage-7 '{"region": 4, "amount": 500}'
+	rulebook job --retry outage-7
 	rulebook job`
 }
 
@@ -59,6 +62,8 @@ func (c *jobCommand) Run(ctx context.Context, out *output) error {
 	}
 	defer cluster.Close()
 	switch {
+	case c.Retry != "":
+		return c.retry(ctx, cluster, out)
 	case c.Name == "":
 		return listJobs(ctx, cluster, out)
 	case c.DryRun:
@@ -76,35 +81,52 @@ func (c *jobCommand) run(ctx context.Context, cluster *client.Client, arguments 
 	} else if err != nil {
 		return err
 	}
+	return c.follow(ctx, cluster, c.ID, out)
+}
+
+func (c *jobCommand) retry(ctx context.Context, cluster *client.Client, out *output) error {
+	if err := c.confirmAtTerminal(ctx, fmt.Sprintf("Run %s again on every key for which it failed, even one that has been mended by hand? It cannot be undone.", c.Retry)); err != nil {
+		return err
+	}
+	if err := cluster.RetryJob(ctx, c.Retry); err != nil {
+		return err
+	}
+	return c.follow(ctx, cluster, c.Retry, out)
+}
+
+func (c *jobCommand) follow(ctx context.Context, cluster *client.Client, id string, out *output) error {
 	var job client.Job
 	err := followPass(ctx, func() (line string, over bool, err error) {
-		job, err = findJob(ctx, cluster, c.ID)
+		job, err = findJob(ctx, cluster, id)
 		return "running    " + jobProgress(&job), job.State != status.JobRunning || c.NoWait, err
 	})
 	if err != nil {
 		return partlyDone{fmt.Errorf("%w. The job has started, and the cluster carries on with it: see `rulebook job`", err)}
 	}
-	if err := out.result(job, func(w io.Writer) { showJob(w, &job) }); err != nil || job.Failed == 0 {
+	if err := out.result(job, func(w io.Writer) { showJob(w, &job) }); err != nil || job.Failed == 0 && !job.Stopped {
 		return err
 	}
-	return fmt.Errorf("the job failed for %s, and changed nothing there. The feed has each as a failed step, job:%s", counted(job.Failed, "key"), job.Name)
+	if job.Stopped {
+		return errors.New("a repair stopped the job, so the keys that it had yet to reach were skipped. The feed has those on which it ran")
+	}
+	return fmt.Errorf("the job failed for %s, and changed nothing there. The feed has each as a failed step, job:%s. "+
+		"Correct the rules, and run `rulebook job --retry %s`", counted(job.Failed, "key"), job.Name, id)
 }
 
 func findJob(ctx context.Context, cluster *client.Client, id string) (client.Job, error) {
-	jobs, err := cluster.Jobs(ctx)
-	if err != nil {
-		return client.Job{}, err
+	job, found, err := cluster.Job(ctx, id)
+	if err == nil && !found {
+		err = fmt.Errorf("the cluster no longer lists %s, so its history has changed", id)
 	}
-	at := slices.IndexFunc(jobs, func(j client.Job) bool { return j.ID == id })
-	if at < 0 {
-		return client.Job{}, fmt.Errorf("the cluster no longer lists %s, so its history has changed", id)
-	}
-	return jobs[at], nil
+	return job, err
 }
 
 func jobProgress(j *client.Job) string {
-	if j.Stopped {
+	switch {
+	case j.Stopped:
 		return fmt.Sprintf("stopped part-way by a repair, %s failed", count(j.Failed))
+	case j.Retry:
+		return fmt.Sprintf("a retry, past %s of %s, %s failed again", count(j.Done), counted(j.Total, "key"), count(j.Failed))
 	}
 	return fmt.Sprintf("%s of %s, %s failed", count(j.Done), counted(j.Total, "key"), count(j.Failed))
 }

@@ -66,6 +66,11 @@ func (r *Registry) lastWith(id uint8) uint32 {
 // retries reports whether a timer that waits for a version later than after has one to run it.
 func (r *Registry) retries(id uint8, after uint32) bool { return r.lastWith(id) > after }
 
+// Overdue reports whether a timer is due by a time, and has a version to run it.
+func (r *Registry) Overdue(t entry.Timer, time int64) bool {
+	return t.Due <= time && (t.After == 0 || r.retries(t.ID, t.After))
+}
+
 // followRetries tells the table which waiting timers have a version to run them.
 func (m *Machine) followRetries() {
 	r := m.upgrades.registry

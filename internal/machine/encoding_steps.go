@@ -13,11 +13,11 @@ import (
 // encodeRegistry is for a snapshot. The digest takes the registry's sum, since a sweep step should not hash every job.
 func (u *upgrades) encodeRegistry(e *encoder) {
 	if release.Entries.At(u.level) {
-		u.registry.encode(e)
+		u.registry.encode(e, u.level)
 	}
 }
 
-func (r *Registry) encode(e *encoder) {
+func (r *Registry) encode(e *encoder, level int) {
 	e.count(len(r.Tables))
 	for _, t := range r.Tables {
 		e.string(t.Name)
@@ -31,7 +31,7 @@ func (r *Registry) encode(e *encoder) {
 	}
 	e.count(len(r.Jobs))
 	for i := range r.Jobs {
-		r.Jobs[i].encode(e)
+		r.Jobs[i].encode(e, level)
 	}
 	e.flag(r.TimersPaused)
 	e.uint32(r.restamps)
@@ -49,7 +49,7 @@ func (u *upgrades) decodeRegistry(d *decoder) {
 			r.starts = append(r.starts, d.int64())
 		}
 		for range d.count() {
-			r.Jobs = append(r.Jobs, decodeJob(d))
+			r.Jobs = append(r.Jobs, decodeJob(d, u.level))
 		}
 		r.TimersPaused, r.restamps, r.repair = d.flag(), d.uint32(), d.uint32()
 		d.require(len(r.starts) == len(u.versions) && int(r.repair) <= len(u.versions) && len(r.Tables) <= mostIDs)
@@ -60,7 +60,7 @@ func (u *upgrades) decodeRegistry(d *decoder) {
 	}
 }
 
-func (j *JobRun) encode(e *encoder) {
+func (j *JobRun) encode(e *encoder, level int) {
 	e.string(j.ID)
 	e.string(j.Name)
 	e.string(string(j.Args))
@@ -73,13 +73,21 @@ func (j *JobRun) encode(e *encoder) {
 	e.flag(j.Stopped)
 	e.uint64(j.EndedAt)
 	e.uint64(j.Failed)
+	if release.JobsMarkFailures.At(level) {
+		e.flag(j.Retry)
+		e.uint32(j.mark)
+	}
 }
 
-func decodeJob(d *decoder) JobRun {
-	return JobRun{
+func decodeJob(d *decoder, level int) JobRun {
+	j := JobRun{
 		ID: d.string(), Name: d.string(), Args: bytes.Clone(d.bytes()), Table: d.byte(), By: d.string(), Version: d.uint32(),
 		Index: d.uint64(), StartedAt: d.int64(), Total: d.uint64(), Stopped: d.flag(), EndedAt: d.uint64(), Failed: d.uint64(),
 	}
+	if release.JobsMarkFailures.At(level) {
+		j.Retry, j.mark = d.flag(), d.uint32()
+	}
+	return j
 }
 
 // encodeSteps follows the migration and the schedule.

@@ -98,7 +98,7 @@ func (h *host) put(e *working, table int, value []byte) {
 	e.written = true
 }
 
-// DeleteRow also deletes the row's lists, kept rows and timers, whether or not this version knows of them.
+// DeleteRow also deletes the row's lists, kept rows, timers and marks of jobs, whether or not this version knows of them.
 func (h *host) DeleteRow(key []byte, table int) error {
 	e, id, err := h.openFor(key, table, deletes)
 	if err != nil {
@@ -108,6 +108,7 @@ func (h *host) DeleteRow(key []byte, table int) error {
 		r := h.upgrades.registry
 		e.Rows = slices.DeleteFunc(e.Rows, func(row entry.Row) bool { return row.Table == id || r.Tables[row.Table].Owner == id })
 		e.Timers = slices.DeleteFunc(e.Timers, func(t entry.Timer) bool { return r.Timers[t.ID].Owner == id })
+		e.Skipped = e.Skipped.Without(func(mark uint32) bool { return int(mark-1) < len(r.Jobs) && r.Tables[r.Jobs[mark-1].Table].Owner == id })
 		h.deleteKept(e, id)
 		e.written = true
 	}

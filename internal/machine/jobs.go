@@ -19,6 +19,8 @@ type JobRun struct {
 	StartedAt int64
 	Total     uint64 // entries at the start, with or without such a row
 	Stopped   bool   // by a repair that lacks the job; the entries that it had yet to reach are skipped
+	Retry     bool   // of the entries that the runs before it, with the same ID, have marked
+	mark      uint32 // for the entries where it fails: the position of the first such run, from 1; or 0 for none
 	// These are 0 while it runs, and Catalog.Migration has its progress.
 	EndedAt uint64 // an index
 	Failed  uint64 // rows that were skipped because it failed for them
@@ -44,7 +46,11 @@ func (m *Machine) levelAllows(c *Command) bool {
 
 // startJob begins a pass that runs a job. To repeat the command of an earlier job succeeds, and changes nothing.
 func (m *Machine) startJob(c *Command) {
-	u, r, active := *m.upgrades, *m.upgrades.registry, m.upgrades.active()
+	u, r, active := m.upgrades, m.upgrades.registry, m.upgrades.active()
+	if c.Name == "" && release.JobsMarkFailures.At(u.level) {
+		m.retryJob(c)
+		return
+	}
 	if i := slices.IndexFunc(r.Jobs, func(j JobRun) bool { return j.ID == c.JobID }); i >= 0 {
 		m.repeatJob(c, &r.Jobs[i])
 		return
@@ -70,14 +76,18 @@ func (m *Machine) startJob(c *Command) {
 		m.refuse(protocol.BadArguments, "job %s, in version %d: %v", job.Name, active.Number, err)
 		return
 	}
-	if !m.passMayBegin() {
-		return
+	if m.passMayBegin() {
+		m.beginJob(c, JobRun{Name: job.Name, Args: args, Table: uint8(r.findTable(job.Table)), mark: u.nextMark()})
 	}
-	r.Jobs = append(slices.Clip(r.Jobs), JobRun{
-		ID: c.JobID, Name: job.Name, Args: args, Table: uint8(r.findTable(job.Table)), By: clip(c.By, byBytes),
-		Version: active.Number, Index: m.index + 1, StartedAt: m.time, Total: m.table.Len(),
-	})
-	m.beginPass(u, r, Migration{Kind: RunningJob})
+}
+
+// beginJob begins the pass of a run, and notes who started it, and when.
+func (m *Machine) beginJob(c *Command, run JobRun) {
+	r := *m.upgrades.registry
+	run.ID, run.By, run.Version = c.JobID, clip(c.By, byBytes), m.upgrades.active().Number
+	run.Index, run.StartedAt, run.Total = m.index+1, m.time, m.table.Len()
+	r.Jobs = append(slices.Clip(r.Jobs), run)
+	m.beginPass(*m.upgrades, r, Migration{Kind: RunningJob})
 }
 
 // repeatJob refuses a command that has the id of an earlier job, unless it asks for the same.

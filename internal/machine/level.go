@@ -30,7 +30,8 @@ func (m *Machine) raiseLevel(level int) error {
 		if len(u.relays.list) == 0 && release.RaiseClosesRelays.At(level) {
 			u.relays = relays{list: []string{protocol.NoRelays}}
 		}
-		u.setVersions(u.versions, u.modules) // whose encoding depends on the level
+		u.setVersions(u.versions, u.modules) // whose encoding depends on the level, as the registry's does
+		u.setRegistry(*u.registry)
 		m.publish(u)
 	}
 	return nil

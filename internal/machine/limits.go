@@ -55,7 +55,7 @@ func (l *Limits) each(level int) []limit {
 	most := MostQuotasAt(level)
 	return []limit{
 		{"KeyBytes", &l.KeyBytes, table.MaxKey, table.MaxKey},
-		{"RecordBytes", &l.RecordBytes, table.MaxValue, table.MaxValue},
+		{"RecordBytes", &l.RecordBytes, 64 << 10, 64 << 10},
 		{"ArgsBytes", &l.ArgsBytes, 64 << 10, 1 << 20},
 		{"ReplyBytes", &l.ReplyBytes, 128 << 10, 128 << 10},
 		{"Touches", &l.Touches, 128, 1 << 16},

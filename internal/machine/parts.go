@@ -103,13 +103,19 @@ func (m *Machine) repairFits(c *Command, d *schema.Description) bool {
 
 // jobFits checks that a repair takes the running job's arguments and table, unless it lacks the job, and so stops it.
 func (m *Machine) jobFits(name string, began, d *schema.Description) bool {
-	was, _ := began.Job(name)
-	is, found := d.Job(name)
-	fits := !found || d.Jobs[is].Table == began.Jobs[was].Table && schema.SameRecord(began.Jobs[was].Args, d.Jobs[is].Args) == nil
+	_, found := d.Job(name)
+	fits := !found || sameJob(name, began, d)
 	if !fits {
 		m.refuse(protocol.ArgumentsChanged, "job %s is running, so a repair must keep its table and the type of its arguments, or leave the job out to stop it", name)
 	}
 	return fits
+}
+
+// sameJob reports whether some rules have a job with the table and the arguments that it had under others.
+func sameJob(name string, old, d *schema.Description) bool {
+	was, _ := old.Job(name)
+	is, found := d.Job(name)
+	return found && d.Jobs[is].Table == old.Jobs[was].Table && schema.SameRecord(old.Jobs[was].Args, d.Jobs[is].Args) == nil
 }
 
 func (m *Machine) registryHasRoom(c *Command, d *schema.Description) bool {

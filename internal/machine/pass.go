@@ -37,11 +37,11 @@ func (s *settler) runPass(key []byte, e *entry.Entry, done *settlement) (err err
 	return err
 }
 
-// runJob skips an entry that has no row for the job, or for which the job fails.
+// runJob skips an entry that has no row for the job, and marks one for which the job fails.
 func (s *settler) runJob(key []byte, e *entry.Entry, done *settlement) error {
 	u := s.step.upgrades
 	g, job := u.migration, u.registry.lastJob()
-	if _, found := e.Row(job.Table); !found || job.Stopped {
+	if _, found := e.Row(job.Table); !found || job.Stopped || job.Retry && !e.Skipped.Has(job.mark) {
 		return nil
 	}
 	if g.state == awaitsRepair {
@@ -59,6 +59,11 @@ func (s *settler) runJob(key []byte, e *entry.Entry, done *settlement) error {
 		return fmt.Errorf("running job %s on %q: %w", job.Name, key, err)
 	}
 	done.jobFailed = !s.endStep(e, &result, entry.Step{Kind: entry.JobStep, Key: key, Version: g.Version, Position: position, Time: g.StartedAt})
+	if !done.jobFailed {
+		e.Skipped = e.Skipped.Without(func(mark uint32) bool { return mark == job.mark })
+	} else if job.mark != 0 {
+		e.Skipped = e.Skipped.With(job.mark)
+	}
 	return nil
 }
 

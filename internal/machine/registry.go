@@ -29,6 +29,7 @@ type Registry struct {
 	restamps uint32  // passes that have left the records' layout as it was
 	repair   uint32  // the latest version that is a repair; it runs the timers that were outstanding then
 
+	marks           bool       // some job may have marked entries
 	repairDropped   bool       // see held.go
 	oldLayoutRepair uint32     // the latest repair before Converted
 	oldLayoutCode   uint32     // the version that runs what that repair took over
@@ -76,7 +77,9 @@ const mostIDs = math.MaxUint8
 const mostStamp = 1 << 30
 
 // plain reports whether no entry can have a header. Then a layout may be any number.
-func (r *Registry) plain() bool { return len(r.Tables) == 1 && len(r.Timers) == 0 }
+func (r *Registry) plain() bool { return r.onlyRecords() && !r.marks }
+
+func (r *Registry) onlyRecords() bool { return len(r.Tables) == 1 && len(r.Timers) == 0 }
 
 // check says why entries could not be stored under r.
 func (r *Registry) check() error {
@@ -84,7 +87,7 @@ func (r *Registry) check() error {
 	case len(r.Tables) > mostIDs || len(r.Timers) > mostIDs:
 		return fmt.Errorf("the cluster would have had %d tables, kept ones included, and %d timers, and the limit for each is %d", len(r.Tables), len(r.Timers), mostIDs)
 	case !r.plain() && r.Stamp > mostStamp:
-		return fmt.Errorf("the records have layout %d, and tables, timers and kept rows need one of at most %d", r.Tables[entry.Records].Layout, mostStamp)
+		return fmt.Errorf("the records have layout %d, and tables, timers, jobs and kept rows need one of at most %d", r.Tables[entry.Records].Layout, mostStamp)
 	}
 	return nil
 }
@@ -144,10 +147,11 @@ func (u *upgrades) setRegistry(r Registry) {
 		r.bindings = append(r.bindings, r.bind(&u.versions[i]))
 	}
 	u.findRepairs(&r)
+	r.marks = slices.ContainsFunc(r.Jobs, func(j JobRun) bool { return j.mark != 0 })
 	r.starts = append(make([]int64, len(u.versions)-len(r.starts)), r.starts...)
 	r.Stamp = u.layout() + r.restamps
 	var e encoder
-	r.encode(&e)
+	r.encode(&e, u.level)
 	r.sum = table.Hash(e, 0)
 	u.registry = &r
 }

@@ -79,7 +79,7 @@ type settlement struct {
 	stamp     uint32
 	changed   bool
 	jobFailed bool
-	waitBytes uint16 // of the entry as it was stored
+	noteBytes uint16 // of the entry as it was stored
 	stopped   error  // a *stuckError or errCatchingUp, if steps are still outstanding
 }
 
@@ -95,7 +95,7 @@ func (s *settler) settle(e *entry.Entry, stored *table.Record, until instant) (d
 	if err := u.registry.decode(e, stored.Layout, stored.Value); err != nil {
 		return done, fmt.Errorf("record %q: %w: %w", stored.Key, sandbox.ErrDamagedRecord, err)
 	}
-	done.stamp, done.waitBytes = u.registry.Stamp, uint16(e.WaitBytes())
+	done.stamp, done.noteBytes = u.registry.Stamp, uint16(e.NoteBytes())
 	if u.awaitsPass(stored.Layout) {
 		done.stamp--
 		if err := s.runTimers(stored.Key, e, u.passStart(), &done); err != nil || done.stopped != nil {

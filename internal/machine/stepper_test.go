@@ -102,6 +102,8 @@ func commandsFor(t testing.TB, m *Machine, w words) []Command {
 			c.Args = w.wire(t, active.Description.Jobs[i].Args)
 		}
 		return []Command{c}
+	case "retry":
+		return []Command{{Kind: Job, JobID: w[1]}}
 	case "vote":
 		return []Command{{Kind: Ready, Module: m.Catalog().Schedule.Module, Voter: uint8(w.number("voter")), Refusal: w.text("refusal")}}
 	case "upgrade":

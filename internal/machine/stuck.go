@@ -52,7 +52,7 @@ func (tx *transaction) useStuck(r *touched, stuck *stuckError, how use) bool {
 
 // convertsOnlyTheRecord reports whether the running conversion can make no other row, no timer and no event.
 func (u *upgrades) convertsOnlyTheRecord() bool {
-	return u.registry.plain() && len(u.versions[u.migration.Version-1].Description.Events) == 0
+	return u.registry.onlyRecords() && len(u.versions[u.migration.Version-1].Description.Events) == 0
 }
 
 // ownAllConverted reports whether the rows of some tables own every row and timer that the running conversion could make.

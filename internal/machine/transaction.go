@@ -118,7 +118,7 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 	}
 	logged := len(w.log)
 	r.settlement, err = w.settle(&r.Entry, &stored, tx.upgrades.now(tx.time))
-	r.size = quotaBytes(key, len(stored.Value)-int(r.waitBytes))
+	r.size = quotaBytes(key, len(stored.Value)-int(r.noteBytes))
 	if err != nil || !r.changed {
 		return err
 	}
@@ -144,7 +144,7 @@ func (r *touched) quotaBytes() int64 {
 	if r.Empty() {
 		return 0
 	}
-	return quotaBytes(r.key, r.Size()-r.WaitBytes())
+	return quotaBytes(r.key, r.Size()-r.NoteBytes())
 }
 
 // open ends a call that needs an entry with steps still outstanding.

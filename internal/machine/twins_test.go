@@ -24,7 +24,7 @@ type twinSearch struct {
 	without  *regexp.Regexp // the lines that it never draws
 	keepOld  string
 	families [][]*twin
-	bonus    map[string]int64 // of the job that began at each time
+	bonus    int64 // that each job pays
 	draws    int
 	script   []string
 	parted   error
@@ -56,7 +56,7 @@ func (s *twinSearch) fail(format string, args ...any) {
 func (s *twinSearch) count(a *twin) {
 	for _, line := range s.lines[a.key][a.counted:] {
 		if w := words(strings.Fields(line)); !w.has("failed") {
-			a.balance += map[string]int64{"timer:tick": -1, "timer:once": 100, "job:bonus": s.bonus[w.text("t")]}[w[1]]
+			a.balance += map[string]int64{"timer:tick": -1, "timer:once": 100, "job:bonus": s.bonus}[w[1]]
 		}
 	}
 	a.counted = len(s.lines[a.key])
@@ -155,7 +155,7 @@ func (s *twinSearch) steer() string {
 		s.upgrade(0, s.draw("", "z", "t"), flags), s.upgrade(1, "", flags+" converts"),
 		s.upgrade(0, "", flags+" repair"), s.upgrade(0, "z", flags+" repair"),
 		"rollback", "pay nobody note=panic", // which fails a probation
-		fmt.Sprintf("job bonus id=%d amount=%d", s.now, 1+s.now/second%4),
+		fmt.Sprintf("job bonus id=%d amount=%d", s.IntN(4), s.bonus), fmt.Sprint("retry ", s.IntN(4), " job"),
 		s.draw("resume", "pause", "pause-timers", "resume-timers", "drop record@1", "cancel"),
 		fmt.Sprint(oneOf(s.Rand, "quota", "ceiling"), " records=", oneOf(s.Rand, 1<<30, 1<<30, used*8/9+1)),
 		fmt.Sprint("sweep records=", 1+s.IntN(8)),
@@ -176,10 +176,7 @@ func (s *twinSearch) play() {
 	case n < 4:
 		s.callAll(oneOf(s.Rand, s.families...), s.write())
 	default:
-		line := s.steer()
-		if s.do(line) == "ok" && strings.HasPrefix(line, "job") {
-			s.bonus[fmt.Sprint(s.now/second)] = words(strings.Fields(line)).number("amount")
-		}
+		s.do(s.steer())
 	}
 	for _, family := range s.families {
 		s.call(family[0], "look")
@@ -216,9 +213,10 @@ func searchTwins(t *testing.T, level int, seed uint64, without string) error {
 	g := Genesis{Seed: seed, Voters: 1, Level: level, Module: stepsModule(t, "a11xpk")}
 	s := &twinSearch{
 		showing: &showing{Rand: rand.New(rand.NewPCG(seed, 5)), t: t, m: start(t, g, Options{TraceSteps: 8}), lines: map[string][]string{}},
-		without: regexp.MustCompile(without), bonus: map[string]int64{},
+		without: regexp.MustCompile(without),
 	}
 	defer func() { s.m.Close() }()
+	s.bonus = 2 + s.Int64N(2) // an odd one sets a timer
 	s.keepOld = oneOf(s.Rand, "", "keep-old")
 	for s.draws < 60 && s.parted == nil {
 		s.play()
@@ -256,7 +254,7 @@ func TestTheSearchForTwinsFindsTheFlawsOfLevel4(t *testing.T) {
 	for flaw, without := range map[string]string{
 		"a write skips a conversion":      `quota|ceiling|tick|once|job|note=(bad|loud|stuck)`,
 		"a conversion overtakes a timer":  `quota|ceiling|rollback|window|job|note=(bad|stuck)|^t$`,
-		"a retried timer overtakes a job": `quota|ceiling|rollback|window|converts|once|amount=[13]$|^t$`,
+		"a retried timer overtakes a job": `quota|ceiling|rollback|window|converts|once|retry|^t$`,
 	} {
 		t.Run(flaw, func(t *testing.T) {
 			t.Parallel()

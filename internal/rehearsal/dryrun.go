@@ -59,7 +59,7 @@ type jobTally struct {
 }
 
 func (t *jobTally) count(before table.Record, after *machine.Settled) {
-	if t.rows++; !exists(after.Record) || !bytes.Equal(before.Value, after.Record.Value) {
+	if t.rows++; len(after.Failures) == 0 && (!exists(after.Record) || !bytes.Equal(before.Value, after.Record.Value)) {
 		t.changed++
 	}
 	for _, f := range after.Failures {

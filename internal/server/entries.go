@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 )
 
 // This file is the operators' side of tables, timers and jobs.
@@ -74,18 +75,6 @@ func (s *Server) stuckTimers(ctx context.Context) (any, *api.Refusal) {
 	return list, nil
 }
 
-func (s *Server) jobs(ctx context.Context) (any, *api.Refusal) {
-	_, catalog, refusal := s.look(ctx)
-	if refusal != nil {
-		return nil, refusal
-	}
-	list := status.JobList{Jobs: []status.Job{}}
-	for i := range catalog.Jobs {
-		list.Jobs = append(list.Jobs, catalog.DescribeJob(&catalog.Jobs[i]))
-	}
-	return list, nil
-}
-
 func (s *service) Tables(ctx context.Context, _ *api.ListRequest) (*api.ListReply, error) {
 	return overGRPC(ctx, s.tables)
 }
@@ -96,10 +85,6 @@ func (s *service) Timers(ctx context.Context, _ *api.ListRequest) (*api.ListRepl
 
 func (s *service) StuckTimers(ctx context.Context, _ *api.ListRequest) (*api.ListReply, error) {
 	return overGRPC(ctx, s.stuckTimers)
-}
-
-func (s *service) Jobs(ctx context.Context, _ *api.ListRequest) (*api.ListReply, error) {
-	return overGRPC(ctx, s.jobs)
 }
 
 func (s *service) StartJob(ctx context.Context, r *api.JobRequest) (*api.SteerReply, error) {
@@ -127,6 +112,12 @@ func checkJobID(id string) *api.Refusal {
 
 // jobCommand encodes the arguments for the active version, or for that of the run which the request repeats.
 func jobCommand(catalog *machine.Catalog, r *api.JobRequest) (*machine.Command, *api.Refusal) {
+	if r.Retry {
+		if !release.JobsMarkFailures.At(catalog.Level) {
+			return nil, refuse(protocol.WrongLevel, "only a job that began at format level %d can be retried, and the cluster is at level %d", release.JobsMarkFailures, catalog.Level)
+		}
+		return &machine.Command{Kind: machine.Job, JobID: r.JobId}, nil
+	}
 	v := catalog.Active()
 	if at := slices.IndexFunc(catalog.Jobs, func(j machine.JobRun) bool { return j.ID == r.JobId && j.Name == r.Name }); at >= 0 {
 		v = &catalog.Versions[catalog.Jobs[at].Version-1]

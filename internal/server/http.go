@@ -38,7 +38,7 @@ func (s *Server) newHTTP() *http.Server {
 	mux.Handle("GET /v1/tables", endpoint(listing(s.tables).overHTTP))
 	mux.Handle("GET /v1/timers", endpoint(listing(s.timers).overHTTP))
 	mux.Handle("GET /v1/timers/stuck", endpoint(listing(s.stuckTimers).overHTTP))
-	mux.Handle("GET /v1/jobs", endpoint(listing(s.jobs).overHTTP))
+	mux.Handle("GET /v1/jobs", endpoint(s.getJobs))
 	mux.Handle("GET /v1/rehearsal", surveys.take(s.getRehearsal))
 	mux.Handle("GET /v1/rehearsal/held", endpoint(s.getHeldPlan))
 	mux.Handle("GET /v1/status", endpoint(func(r *http.Request) (any, *api.Refusal) { return s.statusFor(connOfRequest(r)), nil }))

@@ -77,6 +77,6 @@ func (l *lookUp) read(stored apply.Stored) error {
 		return err
 	}
 	l.AwaitsSweep = c.AwaitsPass(stored.Layout)
-	l.Overdue = slices.ContainsFunc(e.Timers, func(t entry.Timer) bool { return t.After == 0 && t.Due <= stored.Time })
+	l.Overdue = slices.ContainsFunc(e.Timers, func(t entry.Timer) bool { return c.Overdue(t, stored.Time) })
 	return json.Unmarshal(append(object, '}'), l)
 }

@@ -6,6 +6,7 @@
 //
 //	a byte       the number of timers
 //	the timers   each a byte of id and eight of due time; if the top bit of that is set, four of After and one of Failed
+//	the marks    only if jobs have failed for it, from format level 5 on: like a row of table 255
 //	the rows     each a byte of table, two of length, and the packed row
 //
 // Both are in the order of their ids, so equal entries are equal bytes. An entry with only a row of table 0 has no
@@ -40,8 +41,9 @@ var ErrDamaged = errors.New("the entry's header is malformed")
 
 // An Entry is a stored one taken apart. Its zero value is empty, and an empty one is not stored.
 type Entry struct {
-	Rows   []Row   // by Table
-	Timers []Timer // by ID
+	Rows    []Row   // by Table
+	Timers  []Timer // by ID
+	Skipped Skipped
 }
 
 // A Row is a packed value in a table.
@@ -106,16 +108,17 @@ func readTimer(b []byte) (t Timer, size int) {
 }
 
 // Reset empties e, and keeps its memory.
-func (e *Entry) Reset() { e.Rows, e.Timers = e.Rows[:0], e.Timers[:0] }
+func (e *Entry) Reset() { e.Rows, e.Timers, e.Skipped = e.Rows[:0], e.Timers[:0], nil }
 
 // Set makes e a copy of another entry. They share the rows' bytes.
 func (e *Entry) Set(other *Entry) {
 	e.Rows, e.Timers = append(e.Rows[:0], other.Rows...), append(e.Timers[:0], other.Timers...)
+	e.Skipped = other.Skipped
 }
 
 // SetPlain makes e a row of the table "record", and nothing else.
 func (e *Entry) SetPlain(value []byte) {
-	e.Rows, e.Timers = append(e.Rows[:0], Row{Records, value}), e.Timers[:0]
+	e.Rows, e.Timers, e.Skipped = append(e.Rows[:0], Row{Records, value}), e.Timers[:0], nil
 }
 
 // Decode sets e to a stored entry, and reuses its memory. The rows share theirs with value.
@@ -135,6 +138,21 @@ func (e *Entry) Decode(layout uint32, value []byte) error {
 		}
 		e.Timers, rest = append(e.Timers, t), rest[size:]
 	}
+	if len(rest) >= rowBytes && rest[0] == skippedTable {
+		size := int(binary.LittleEndian.Uint16(rest[1:]))
+		if rest = rest[rowBytes:]; size == 0 || size%jobBytes != 0 || size > len(rest) {
+			return ErrDamaged
+		}
+		e.Skipped, rest = rest[:size], rest[size:]
+	}
+	return e.decodeRows(rest)
+}
+
+func (e *Entry) decodeRows(rest []byte) error {
+	if len(rest) == rowBytes+math.MaxUint16+1 && [rowBytes]byte(rest) == [rowBytes]byte{Records} {
+		e.Rows = append(e.Rows, Row{Records, rest[rowBytes:]}) // Only a marked record that fills its entry is so long, and its length wraps to 0.
+		return nil
+	}
 	for len(rest) >= rowBytes {
 		end := rowBytes + int(binary.LittleEndian.Uint16(rest[1:]))
 		if n := len(e.Rows); end > len(rest) || n > 0 && rest[0] <= e.Rows[n-1].Table {
@@ -152,7 +170,9 @@ func (e *Entry) Decode(layout uint32, value []byte) error {
 func (e *Entry) Empty() bool { return len(e.Rows) == 0 && len(e.Timers) == 0 }
 
 // Plain reports whether e is only a row of the table "record", and so is stored as that row.
-func (e *Entry) Plain() bool {
+func (e *Entry) Plain() bool { return e.onlyRecord() && len(e.Skipped) == 0 }
+
+func (e *Entry) onlyRecord() bool {
 	return len(e.Rows) == 1 && len(e.Timers) == 0 && e.Rows[0].Table == Records
 }
 
@@ -178,29 +198,41 @@ func (e *Entry) appendHeaded(b []byte) []byte {
 			b[len(b)-1] = 1
 		}
 	}
+	if len(e.Skipped) > 0 {
+		b = Row{skippedTable, e.Skipped}.append(b)
+	}
 	for _, r := range e.Rows {
-		b = append(le.AppendUint16(append(b, r.Table), uint16(len(r.Value))), r.Value...)
+		b = r.append(b)
 	}
 	return b
 }
 
+func (r Row) append(b []byte) []byte {
+	return append(binary.LittleEndian.AppendUint16(append(b, r.Table), uint16(len(r.Value))), r.Value...)
+}
+
 // Size returns the length of the value that stores e.
 func (e *Entry) Size() int {
-	if e.Plain() {
-		return len(e.Rows[0].Value)
+	if e.onlyRecord() {
+		return len(e.Rows[0].Value) + e.NoteBytes()
 	}
-	size := 1 + len(e.Timers)*timerBytes + e.WaitBytes()
+	size := 1 + len(e.Timers)*timerBytes + e.NoteBytes()
 	for _, r := range e.Rows {
 		size += rowBytes + len(r.Value)
 	}
 	return size
 }
 
-// Bound is the Size that e would have if all its timers waited. Limits go by it, so that there is always room to note a failure.
-func (e *Entry) Bound() int { return e.Size() - e.WaitBytes() + len(e.Timers)*waitBytes }
+// Bound is the Size that e would have if all its timers waited, and it had no marks. Limits go by it, so that there is always room to note a failure.
+func (e *Entry) Bound() int { return e.Size() - e.NoteBytes() + len(e.Timers)*waitBytes }
 
-// WaitBytes returns the part of Size which notes that timers wait for a later version.
-func (e *Entry) WaitBytes() (size int) {
+// NoteBytes returns the part of Size which notes that timers wait for a later version, or that jobs have failed.
+func (e *Entry) NoteBytes() (size int) {
+	if len(e.Skipped) > 0 {
+		if size = rowBytes + len(e.Skipped); e.onlyRecord() {
+			size += 1 + rowBytes // It would otherwise have no header.
+		}
+	}
 	for _, t := range e.Timers {
 		if t.After != 0 {
 			size += waitBytes

@@ -83,3 +83,18 @@ func FuzzDamageNeverPanics(f *testing.F) {
 		}
 	})
 }
+
+func TestARecordThatFillsItsEntryCanBeMarkedByEveryJob(t *testing.T) {
+	var e, got Entry
+	e.SetPlain(make([]byte, 64<<10))
+	for job := range uint32(MostSkipped + 1) {
+		e.Skipped = e.Skipped.With(job + 1)
+	}
+	layout, value := e.Encode(1, new([]byte))
+	if err := got.Decode(layout, value); err != nil || !reflect.DeepEqual(got.Rows, e.Rows) {
+		t.Fatalf("its row did not come back: %v", err)
+	}
+	if len(value) != e.Size() || len(value) > 68<<10 || e.Bound() != 64<<10 || got.Skipped.Has(1) || !got.Skipped.Has(2) || !got.Skipped.Has(MostSkipped+1) {
+		t.Errorf("it has %d bytes, of which %d count, and %d are marks", len(value), e.Bound(), len(got.Skipped))
+	}
+}

@@ -5,7 +5,7 @@ import "encoding/binary"
 // The largest key and value that a table holds.
 const (
 	MaxKey   = 255
-	MaxValue = 64 << 10
+	MaxValue = 68 << 10 // an entry at its limit, and its marks of jobs
 )
 
 // Record is a value under a key that is not empty, with the number of its layout.
