@@ -18,3 +18,4 @@ One that fails falls due again with each later version, so the repair's code may
 
 **The search.** `TestEqualAccountsEndEqual` has no model of the order. It gives five equal accounts the same calls, reads one after every command, wakes another, and leaves the rest to chance.
 At level 4 it finds both of these bugs, and the write that skips a conversion, each within 40 seeds (`TestTheSearchForTwinsFindsTheFlawsOfLevel4`).
+It also caught a flaw in our first way of [holding a dropped repair's timers](bugs/rolled-back-repair-still-runs-its-steps.md): a version that stood in for the repair lacked the timer, so the conversion overtook it.

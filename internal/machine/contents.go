@@ -51,7 +51,10 @@ func (m *Machine) Contents() Contents {
 // oldestCode returns the first version whose code may run a timer.
 func (u *upgrades) oldestCode(t entry.Timer) uint32 {
 	place := u.placeOf(t).version
-	return u.timerCode(place, u.converting() && place < u.migration.began)
+	if u.converting() && place < u.migration.began {
+		return place
+	}
+	return max(place, u.registry.repair)
 }
 
 // lastWith returns the latest version that has a timer, or 0.

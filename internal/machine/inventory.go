@@ -125,7 +125,7 @@ func (c *Catalog) DescribeJob(j *JobRun) status.Job {
 	args, _ := d.Jobs[position].Args.ToJSON(nil, j.Args) // startJob has checked them
 	job := status.Job{
 		ID: j.ID, Name: j.Name, Args: args, By: j.By, Version: j.Version, Index: j.Index, StartedAt: time.Unix(0, j.StartedAt).UTC(),
-		State: status.JobDone, Stopped: j.Stopped, Total: j.Total, Done: j.Total, Failed: j.Failed,
+		State: status.JobDone, Stopped: j.Stopped, Retry: j.Retry, Total: j.Total, Done: j.Total, Failed: j.Failed,
 	}
 	if g := c.Migration; j.EndedAt == 0 {
 		job.State, job.Done, job.Failed = status.JobRunning, g.Total-g.Left, g.Failed

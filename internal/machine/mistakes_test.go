@@ -11,7 +11,7 @@ type mistake struct{ name, file, old, new string }
 
 // mistakes are what TestSettlingNeverAlwaysOrAtRandomChangesNothing must catch. A test behind the tag mutants plants them.
 var mistakes = []mistake{
-	{"the active version", "settle.go", "u.timerCode(at.version, oldLayout)", "max(at.version, until.version, u.timerCode(0, oldLayout))"},
+	{"the active version", "settle.go", "u.timerCode(t.ID, at.version, oldLayout)", "max(at.version, until.version, u.timerCode(t.ID, 0, oldLayout))"},
 	{"the firing time", "places.go", "next, first, found = t, at, true", "next, first, found = t, at, true\nnext.Due = max(t.Due, min(until.time, t.Due+5e9))"},
 	{"the time of activation", "activate.go", "u.enroll(s.At)", "u.enroll(m.time)"},
 	{"a version before the timers of its time", "activate.go", "u.enroll(m.time + 1)", "u.enroll(m.time)"},

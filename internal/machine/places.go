@@ -63,16 +63,18 @@ func (u *upgrades) nextTimer(e *entry.Entry, until instant) (next entry.Timer, f
 	return next, first, found
 }
 
-// timerCode returns the version whose code runs the timers that have their place under a version.
+// timerCode returns the version whose code runs a timer that has its place under a version.
 // A repair that came during a migration cannot read an entry in the old layout.
-func (u *upgrades) timerCode(place uint32, oldLayout bool) uint32 {
-	switch {
+func (u *upgrades) timerCode(id uint8, place uint32, oldLayout bool) uint32 {
+	switch r := u.registry; {
 	case !oldLayout:
-		return max(place, u.registry.repair)
-	case place > u.registry.oldLayoutRepair:
-		return place
+		return max(place, r.repair)
+	case place > r.oldLayoutRepair || !r.oldHoldEnded:
+		return max(place, r.oldLayoutRepair)
+	case r.hasTimer(r.Converted-1, id): // The last rules that can read the entry stand in for the repair that ended the hold.
+		return r.Converted - 1
 	}
-	return u.registry.oldLayoutCode
+	return place
 }
 
 // findRepairs derives, from the versions, what a registry knows of repairs beside the latest.
@@ -83,9 +85,7 @@ func (u *upgrades) findRepairs(r *Registry) {
 			r.oldLayoutRepair = v.Number
 		}
 	}
-	if r.oldLayoutCode = r.oldLayoutRepair; r.repair > r.Converted && u.rolledBack(r.oldLayoutRepair) {
-		r.oldLayoutCode = r.Converted - 1 // The repair that ends the hold cannot read that layout, so the last rules that can stand in.
-	}
+	r.oldHoldEnded = r.repair > r.Converted && u.rolledBack(r.oldLayoutRepair)
 }
 
 // converting reports whether the entries that await the running pass are in an old layout.

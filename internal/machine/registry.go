@@ -32,7 +32,7 @@ type Registry struct {
 	marks           bool       // some job may have marked entries
 	repairDropped   bool       // see held.go
 	oldLayoutRepair uint32     // the latest repair before Converted
-	oldLayoutCode   uint32     // the version that runs what that repair took over
+	oldHoldEnded    bool       // that one was rolled back, and a repair has come since Converted
 	bindings        []*binding // of each version
 	sum             table.Sum
 }

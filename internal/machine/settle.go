@@ -124,7 +124,7 @@ func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *set
 		case u.holdsTimers() && u.tookOver(t) && u.registry.hasTimer(at.version, t.ID):
 			done.stopped = held(key, "timer:"+u.registry.Timers[t.ID].Name)
 		default:
-			if err := s.runTimer(key, e, t, at.version, u.timerCode(at.version, oldLayout)); err != nil {
+			if err := s.runTimer(key, e, t, at.version, u.timerCode(t.ID, at.version, oldLayout)); err != nil {
 				return fmt.Errorf("running timer %s of %q: %w", u.registry.Timers[t.ID].Name, key, err)
 			}
 			done.changed = true

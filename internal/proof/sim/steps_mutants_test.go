@@ -19,7 +19,7 @@ var stepMutants = []mutant{
 	{"failed-step-keeps-its-writes", anySteps, []edit{{settleFile, "ran.Reason = []byte(result.Reason)", "ran.Reason = []byte(result.Reason)\ne.Set(&s.step.copy.Entry)"}}},
 	{"tied-timers-in-reverse", anySteps, []edit{{placesFile, "at.before(first)", "!first.before(at)"}}},
 	{"job-before-earlier-timers", anySteps, []edit{{placesFile, "u.place(g.began, g.StartedAt)", "u.place(g.began, 0)"}}},
-	{"repair-leaves-old-timers", anySteps, []edit{{placesFile, "max(place, u.registry.repair)", "place"}}},
+	{"repair-leaves-old-timers", anySteps, []edit{{placesFile, "max(place, r.repair)", "place"}}},
 	{"old-row-is-not-kept", anySteps, []edit{{"machine/pass.go", "e.PutRow(kept, old)", "_, _ = kept, old"}}},
 	{"calls-leave-timers-to-wakes", anySteps, []edit{{transactionFile, "tx.upgrades.now(tx.time)", "tx.upgrades.now(tx.time * int64(flag(len(tx.method) == 0)))"}}},
 	{"decline-publishes-its-events", anySteps, []edit{{transactionFile, "if tx.outcome == OK {\n\t\ttx.stored.AddEvents", "if tx.outcome != Refused {\n\t\ttx.stored.AddEvents"}}},

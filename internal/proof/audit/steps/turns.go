@@ -73,14 +73,17 @@ func (m *model) lastRepair(place uint32) uint32 {
 }
 
 // codeFor returns the version that runs a step which has its place under another, and a time. It is 0 while the step is held.
-func (m *model) codeFor(place uint32, time int64) uint32 {
+func (m *model) codeFor(place uint32, timer int, time int64) uint32 {
 	n := m.lastRepair(place)
 	repair, later := m.Versions[n-1], m.Versions[n:m.versionAt(m.index)]
 	switch {
 	case !repair.Repair || !slices.ContainsFunc(later, func(v Version) bool { return v.Restores != 0 && v.Restores < n }):
 		return n
 	case slices.ContainsFunc(later, func(v Version) bool { return v.Repair }): // of a later layout, so the last of this one stands in
-		return n + uint32(slices.IndexFunc(later, func(v Version) bool { return v.layout() != repair.layout() }))
+		if last := slices.IndexFunc(later, func(v Version) bool { return v.layout() != repair.layout() }); later[last-1].has(timer) {
+			return n + uint32(last)
+		}
+		return place
 	case m.owner(time) < n:
 		return 0
 	}
@@ -107,11 +110,11 @@ func (m *model) next(a account) (first turn, found bool) {
 	}
 	for id, t := range a.timers {
 		place := max(m.owner(t.due), t.setIn, t.failedIn+1)
-		for place <= active && !(m.Versions[place-1].has(id) && m.Versions[cmp.Or(m.codeFor(place, t.due), place)-1].has(id)) {
+		for place <= active && !(m.Versions[place-1].has(id) && m.Versions[cmp.Or(m.codeFor(place, id, t.due), place)-1].has(id)) {
 			place++
 		}
 		if t.due != 0 && place <= active {
-			consider(turn{name: "timer:" + timerNames[id], place: place, version: m.codeFor(place, t.due), time: t.due, timer: id})
+			consider(turn{name: "timer:" + timerNames[id], place: place, version: m.codeFor(place, id, t.due), time: t.due, timer: id})
 		}
 	}
 	if !a.open || a.passes == m.passesBegun() {
@@ -120,7 +123,7 @@ func (m *model) next(a account) (first turn, found bool) {
 	p := &m.passes[a.passes]
 	t := turn{name: "job:gift", place: p.version, version: p.version, time: p.time, pass: p}
 	if repair := m.lastRepair(p.version); repair > p.version+1 || repair > p.version && !p.spared {
-		t.version = m.codeFor(p.version, p.time)
+		t.version = m.codeFor(p.version, renew, p.time)
 	}
 	if p.job != nil {
 		consider(t)
