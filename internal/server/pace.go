@@ -9,7 +9,6 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/stall"
 )
 
 // The governor limits only what goes through the log. Everything else that a client can ask for takes processor
@@ -126,21 +125,5 @@ func (c *conn) payToRead(cost time.Duration) {
 func (c *conn) chargeFor(refusal *api.Refusal) {
 	if refusal != nil && !refusal.Retryable {
 		c.pace.reading.spend(requestCost, mostOwed)
-	}
-}
-
-// backlog is how far a reader is behind what its client has sent, because it has waited.
-type backlog struct {
-	behind   time.Duration
-	waitedAt time.Time
-}
-
-// fallBehind notes that the reader has waited since then. The commands
-// that it has yet to read age meanwhile, and it makes that up only while it does not wait.
-func (b *backlog) fallBehind(c *conn, then time.Time) {
-	now := time.Now()
-	b.behind, b.waitedAt = max(b.behind-then.Sub(b.waitedAt), 0)+now.Sub(then), now
-	if b.behind >= stall.Long {
-		c.heldBack.Store(true)
 	}
 }
