@@ -17,7 +17,7 @@ package consensus
 //     A founder forgets such an era only if it hears that no voter has it. Otherwise it has the majority take it.
 //     A majority never takes an era from a learner.
 //  5. After a power cut nobody is proven. So while its own history may have a majority, a voter
-//     also takes no campaign and no term from a rival: a higher history that did not come after
+//     also takes no campaign, no term and no lead from a rival: a higher history that did not come after
 //     its own, and whose leader would make it part.
 //  6. Should two histories draw the same era all the same, they are twins (twins.go). A voter takes
 //     nothing from a twin of its history, and parts if a majority of the voters follows one.
@@ -222,6 +222,8 @@ func (n *Node) admits(p Packet) bool {
 		return !n.Shuns(p.From)
 	case term < n.hard.Term:
 		return true
+	case n.Shuns(p.From):
+		return false
 	}
 	needed := []Position{n.lastFinal()}
 	// An answer leaves before its batch is known to be final, so the log's end may have been answered too.
