@@ -3009,7 +3009,9 @@ type Activation struct {
 	// If not 0, it is only scheduled: commands logged from this time on run the new version.
 	At int64 `protobuf:"fixed64,8,opt,name=at,proto3" json:"at,omitempty"`
 	// Keep each row as it was before its conversion, for a later conversion to read.
-	KeepOld       bool `protobuf:"varint,12,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
+	KeepOld bool `protobuf:"varint,12,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
+	// Go ahead even if a scheduled upgrade would then never come. Otherwise, from format level 5, that is refused as schedule_voided.
+	VoidSchedule  bool `protobuf:"varint,13,opt,name=void_schedule,json=voidSchedule,proto3" json:"void_schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3107,6 +3109,13 @@ func (x *Activation) GetKeepOld() bool {
 	return false
 }
 
+func (x *Activation) GetVoidSchedule() bool {
+	if x != nil {
+		return x.VoidSchedule
+	}
+	return false
+}
+
 type Activated struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every command after this index runs the new version.
@@ -3174,8 +3183,10 @@ type RollbackRequest struct {
 	// The version that must be active.
 	Replaces uint32 `protobuf:"varint,1,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// As in a Command.
-	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Deadline      int64  `protobuf:"fixed64,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Id       []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline int64  `protobuf:"fixed64,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// As in an Activation.
+	VoidSchedule  bool `protobuf:"varint,4,opt,name=void_schedule,json=voidSchedule,proto3" json:"void_schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3229,6 +3240,13 @@ func (x *RollbackRequest) GetDeadline() int64 {
 		return x.Deadline
 	}
 	return 0
+}
+
+func (x *RollbackRequest) GetVoidSchedule() bool {
+	if x != nil {
+		return x.VoidSchedule
+	}
+	return false
 }
 
 type SteerRequest struct {
@@ -4156,7 +4174,9 @@ type ChangeVotersRequest struct {
 	// To remove a voter that is being replaced: the member that replaces it. The step is refused if that has been given up.
 	Successor string `protobuf:"bytes,7,opt,name=successor,proto3" json:"successor,omitempty"`
 	// To promote or remove: the step under the operator's signature, as JSON. To renew: a list of such orders, or nothing. The Go client makes it.
-	Order         string `protobuf:"bytes,8,opt,name=order,proto3" json:"order,omitempty"`
+	Order string `protobuf:"bytes,8,opt,name=order,proto3" json:"order,omitempty"`
+	// Allows a removal after which removed voters, whose keys are still good, are a majority of an earlier list. Three is still the limit.
+	RotateLater   bool `protobuf:"varint,20,opt,name=rotate_later,json=rotateLater,proto3" json:"rotate_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4245,6 +4265,13 @@ func (x *ChangeVotersRequest) GetOrder() string {
 		return x.Order
 	}
 	return ""
+}
+
+func (x *ChangeVotersRequest) GetRotateLater() bool {
+	if x != nil {
+		return x.RotateLater
+	}
+	return false
 }
 
 type ChangeVotersReply struct {
@@ -4364,8 +4391,10 @@ type Direction struct {
 	// In place of a module: a job of the active rules to try, and its arguments. The plan is then that of a job.
 	Job              string `protobuf:"bytes,13,opt,name=job,proto3" json:"job,omitempty"`
 	JobArgumentsJson string `protobuf:"bytes,14,opt,name=job_arguments_json,json=jobArgumentsJson,proto3" json:"job_arguments_json,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in an Activation. Absent, the terms are not checked.
+	Probation     *Probation `protobuf:"bytes,20,opt,name=probation,proto3" json:"probation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Direction) Reset() {
@@ -4466,6 +4495,13 @@ func (x *Direction) GetJobArgumentsJson() string {
 		return x.JobArgumentsJson
 	}
 	return ""
+}
+
+func (x *Direction) GetProbation() *Probation {
+	if x != nil {
+		return x.Probation
+	}
+	return nil
 }
 
 // RehearsalReport is first empty, which says that the replica waits for the cue.
@@ -6035,7 +6071,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06paused\x18\t \x01(\bR\x06paused\x12#\n" +
 	"\rrepair_needed\x18\n" +
 	" \x01(\bR\frepairNeeded\x12\x14\n" +
-	"\x05doing\x18\v \x01(\tR\x05doing\"\x83\x02\n" +
+	"\x05doing\x18\v \x01(\tR\x05doing\"\xa8\x02\n" +
 	"\n" +
 	"Activation\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1a\n" +
@@ -6046,15 +6082,17 @@ const file_rulebook_proto_rawDesc = "" +
 	"\trehearsal\x18\x06 \x01(\tR\trehearsal\x124\n" +
 	"\tprobation\x18\a \x01(\v2\x16.rulebook.v1.ProbationR\tprobation\x12\x0e\n" +
 	"\x02at\x18\b \x01(\x10R\x02at\x12\x19\n" +
-	"\bkeep_old\x18\f \x01(\bR\akeepOld\"O\n" +
+	"\bkeep_old\x18\f \x01(\bR\akeepOld\x12#\n" +
+	"\rvoid_schedule\x18\r \x01(\bR\fvoidSchedule\"O\n" +
 	"\tActivated\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x10R\x04time\"Y\n" +
+	"\x04time\x18\x03 \x01(\x10R\x04time\"~\n" +
 	"\x0fRollbackRequest\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\rR\breplaces\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
-	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"g\n" +
+	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\x12#\n" +
+	"\rvoid_schedule\x18\x04 \x01(\bR\fvoidSchedule\"g\n" +
 	"\fSteerRequest\x12+\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x13.rulebook.v1.ActionR\x06action\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
@@ -6112,7 +6150,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"'\n" +
 	"\x0fRaiseLevelReply\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xc7\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xea\x01\n" +
 	"\x13ChangeVotersRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -6121,12 +6159,13 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x04peer\x18\x05 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05force\x18\x06 \x01(\bR\x05force\x12\x1c\n" +
 	"\tsuccessor\x18\a \x01(\tR\tsuccessor\x12\x14\n" +
-	"\x05order\x18\b \x01(\tR\x05order\"'\n" +
+	"\x05order\x18\b \x01(\tR\x05order\x12!\n" +
+	"\frotate_later\x18\x14 \x01(\bR\vrotateLater\"'\n" +
 	"\x11ChangeVotersReply\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x96\x02\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xcc\x02\n" +
 	"\tDirection\x12\x10\n" +
 	"\x03cue\x18\x01 \x01(\fR\x03cue\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x1a\n" +
@@ -6137,7 +6176,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\tscheduled\x18\a \x01(\bR\tscheduled\x12\x19\n" +
 	"\bkeep_old\x18\f \x01(\bR\akeepOld\x12\x10\n" +
 	"\x03job\x18\r \x01(\tR\x03job\x12,\n" +
-	"\x12job_arguments_json\x18\x0e \x01(\tR\x10jobArgumentsJson\"\x92\x01\n" +
+	"\x12job_arguments_json\x18\x0e \x01(\tR\x10jobArgumentsJson\x124\n" +
+	"\tprobation\x18\x14 \x01(\v2\x16.rulebook.v1.ProbationR\tprobation\"\x92\x01\n" +
 	"\x0fRehearsalReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -6414,96 +6454,97 @@ var file_rulebook_proto_depIdxs = []int32{
 	34, // 27: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
 	23, // 28: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 29: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	60, // 30: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	70, // 31: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	70, // 32: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	73, // 33: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	70, // 34: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	70, // 35: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	70, // 36: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	73, // 37: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	86, // 38: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
-	2,  // 39: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 40: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 41: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	10, // 42: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	12, // 43: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	17, // 44: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	20, // 45: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	26, // 46: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	28, // 47: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	30, // 48: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	36, // 49: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	38, // 50: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	39, // 51: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	51, // 52: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	53, // 53: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	55, // 54: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	49, // 55: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
-	57, // 56: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	41, // 57: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
-	41, // 58: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
-	41, // 59: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
-	41, // 60: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
-	43, // 61: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
-	44, // 62: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
-	45, // 63: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	47, // 64: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	58, // 65: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	61, // 66: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	60, // 67: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	74, // 68: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	76, // 69: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	77, // 70: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	64, // 71: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	66, // 72: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	68, // 73: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	71, // 74: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	81, // 75: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	79, // 76: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 77: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 78: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 79: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 80: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 81: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	18, // 82: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	21, // 83: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	27, // 84: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	29, // 85: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	31, // 86: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	37, // 87: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	37, // 88: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	40, // 89: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	52, // 90: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	54, // 91: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	56, // 92: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	50, // 93: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
-	28, // 94: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	42, // 95: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
-	42, // 96: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
-	42, // 97: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
-	42, // 98: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
-	40, // 99: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
-	40, // 100: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
-	46, // 101: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	48, // 102: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	59, // 103: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	62, // 104: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	63, // 105: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	75, // 106: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	75, // 107: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	78, // 108: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	65, // 109: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	67, // 110: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	69, // 111: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	72, // 112: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	82, // 113: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	80, // 114: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	77, // [77:115] is the sub-list for method output_type
-	39, // [39:77] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 30: rulebook.v1.Direction.probation:type_name -> rulebook.v1.Probation
+	60, // 31: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	70, // 32: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	70, // 33: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	73, // 34: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	70, // 35: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	70, // 36: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	70, // 37: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	73, // 38: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	86, // 39: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	2,  // 40: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 41: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 42: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	10, // 43: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	12, // 44: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	17, // 45: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	20, // 46: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	26, // 47: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	28, // 48: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	30, // 49: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	36, // 50: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	38, // 51: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	39, // 52: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	51, // 53: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	53, // 54: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	55, // 55: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	49, // 56: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
+	57, // 57: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	41, // 58: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
+	41, // 59: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
+	41, // 60: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
+	41, // 61: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
+	43, // 62: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
+	44, // 63: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
+	45, // 64: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	47, // 65: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	58, // 66: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	61, // 67: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	60, // 68: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	74, // 69: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	76, // 70: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	77, // 71: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	64, // 72: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	66, // 73: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	68, // 74: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	71, // 75: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	81, // 76: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	79, // 77: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 78: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 79: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 80: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 81: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 82: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	18, // 83: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	21, // 84: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	27, // 85: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	29, // 86: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	31, // 87: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	37, // 88: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	37, // 89: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	40, // 90: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	52, // 91: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	54, // 92: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	56, // 93: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	50, // 94: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
+	28, // 95: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	42, // 96: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
+	42, // 97: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
+	42, // 98: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
+	42, // 99: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
+	40, // 100: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
+	40, // 101: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
+	46, // 102: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	48, // 103: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	59, // 104: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	62, // 105: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	63, // 106: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	75, // 107: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	75, // 108: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	78, // 109: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	65, // 110: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	67, // 111: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	69, // 112: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	72, // 113: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	82, // 114: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	80, // 115: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	78, // [78:116] is the sub-list for method output_type
+	40, // [40:78] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }

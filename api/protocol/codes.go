@@ -103,6 +103,7 @@ const (
 	RepairNeeded      = "repair_needed"
 	CannotRollBack    = "cannot_roll_back"
 	AlreadyScheduled  = "already_scheduled"
+	ScheduleVoided    = "schedule_voided"
 	TimePassed        = "time_passed" // a schedule reached the log at or after its own time
 	NothingScheduled  = "nothing_scheduled"
 	NoMigration       = "no_migration"

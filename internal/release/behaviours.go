@@ -148,3 +148,13 @@ const (
 	// Claims lets a ping tie an id to a number, as a file's key is tied to its calls. Before, it only asks for a position.
 	Claims Behaviour = 5
 )
+
+// Level 5: upgrades.
+const (
+	// SchedulesAreSpared refuses an activation or a rollback that would void a schedule, unless the command says that it may.
+	SchedulesAreSpared Behaviour = 5
+	// OnlyNewFailuresCount keeps a probation from counting a failure that the earlier rules have too.
+	OnlyNewFailuresCount Behaviour = 5
+	// ProbationOutlastsUpgrades takes a version that has not passed its probation for no measure of the next, and tries it again if it returns.
+	ProbationOutlastsUpgrades Behaviour = 5
+)
