@@ -45,6 +45,8 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(bin)
+	// A script that forgets its keys for S3 must not ask for the role of the machine that runs the tests.
+	os.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", "http://127.0.0.1:1")
 	m.Run()
 }
 
