@@ -2,7 +2,7 @@
 //
 //     node call.mjs prod/caller topup '{"account": "alice", "amount": "9007199254740993"}'
 //
-// For a cluster of `rulebook dev`, the folder is .rulebook.
+// For a cluster of `rulebook dev`, the folder is .rulebook. To repeat a call that got no answer, add the key that its error gives.
 
 import { randomUUID } from "node:crypto";
 import { existsSync, readFileSync } from "node:fs";
@@ -12,7 +12,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 /**
  * A receipt, or else a refusal.
- * @typedef {{outcome?: string, index?: string, reply?: unknown, code?: string, message?: string, retryable?: boolean}} Answer
+ * @typedef {{outcome?: string, index?: string, reason?: string, reply?: unknown, code?: string, message?: string, retryable?: boolean}} Answer
  */
 
 // In milliseconds. The key is kept for five minutes, so one minute of resending is safe.
@@ -20,7 +20,7 @@ const HEAD_START = 250;
 const ONE_TRY = 5000;
 const PATIENCE = 60_000;
 
-const [folder, method, args = "{}"] = process.argv.slice(2);
+const [folder, method, args = "{}", key = randomUUID()] = process.argv.slice(2);
 /** @param {string} name */
 const read = (name) => readFileSync(`${folder}/${name}`, "utf8");
 const secure = existsSync(`${folder}/ca.pem`);
@@ -29,12 +29,11 @@ const { replicas } = JSON.parse(read("cluster.json"));
 
 /**
  * @param {string} address
- * @param {string} key
  * @param {string} body
  * @param {AbortSignal} signal
  * @returns {Promise<Answer>}
  */
-async function post(address, key, body, signal) {
+async function post(address, body, signal) {
   const socketOptions = { ...credentials, signal };
   const session = connect(`${secure ? "https" : "http"}://${address}`, socketOptions);
   session.on("error", () => {}); // The request hears of it too.
@@ -54,17 +53,16 @@ async function post(address, key, body, signal) {
  * @returns {Promise<Answer>}
  */
 async function call(body) {
-  const key = randomUUID();
   const tries = [];
   /** @type {Answer} */
-  let latest = { code: "timeout", message: "no replica answered" };
+  let latest = { code: "timeout", message: "no replica answered", retryable: true };
   /** @type {(answer: Answer) => void} */
   let settle;
   const settled = new Promise((resolve) => (settle = resolve));
   try {
     for (const giveUp = Date.now() + PATIENCE; Date.now() < giveUp; ) {
       const attempt = new AbortController();
-      post(replicas[tries.length % replicas.length].client, key, body, attempt.signal).then((answer) => {
+      post(replicas[tries.length % replicas.length].client, body, attempt.signal).then((answer) => {
         latest = answer;
         if (!answer.retryable) settle(answer);
       });
@@ -80,6 +78,8 @@ async function call(body) {
 }
 
 // 64-bit integers travel as strings. BigInt(answer.reply.balance) reads one, and String(amount) writes one.
-const { outcome, index, reply, code, message } = await call(args);
+const { outcome, index, reason, reply, code, message, retryable } = await call(args);
+if (retryable) throw new Error(`${code}: ${message}. The call may have run. Within three minutes, it is safe to repeat with the key ${key}`);
 if (!outcome) throw new Error(`${code}: ${message}`);
-console.log(`${outcome} at index ${index}: ${JSON.stringify(reply)}`);
+console.log(`${outcome}${reason ? ` (${reason})` : ""} at index ${index}: ${JSON.stringify(reply)}`);
+if (outcome === "failed") process.exitCode = 1;

@@ -5,6 +5,8 @@ On Debian it needs python3-grpcio, python3-protobuf, protobuf-compiler and proto
     protoc -I ../../api --python_out=. --grpc_out=. \
         --plugin=protoc-gen-grpc=$(command -v grpc_python_plugin) rulebook.proto
     python3 call.py prod/caller topup '{"account": "alice", "amount": 5000000}'
+
+To learn what became of a call that got no answer, add the ticket that its error gives.
 """
 
 import json
@@ -20,7 +22,7 @@ from rulebook_pb2 import Answer, Command, Outcome, PingRequest
 from rulebook_pb2_grpc import RulebookStub
 
 RETRYABLE = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED)
-HEAD_START, ONE_TRY, PATIENCE = 0.25, 5, 60  # seconds
+HEAD_START, ONE_TRY, PATIENCE, LIFETIME = 0.25, 5, 60, 300  # seconds
 
 
 def connect(folder: pathlib.Path) -> list[RulebookStub]:
@@ -65,17 +67,24 @@ def first_answer(replicas: list[RulebookStub], method: str, request: object) -> 
     raise TimeoutError(latest)
 
 
-def call(replicas: list[RulebookStub], method: str, arguments: str) -> Answer:
-    """Every attempt has the same id and deadline, so a later one gets the answer of an earlier."""
-    now = first_answer(replicas, "Ping", PingRequest()).time  # A deadline is in the cluster's time, not this machine's.
-    command = Command(method=method, json=arguments, id=os.urandom(16), deadline=now + PATIENCE * 10**9)
-    return first_answer(replicas, "Call", command)
+def call(replicas: list[RulebookStub], method: str, arguments: str, ticket: str = "") -> Answer:
+    """Every attempt has the same id and deadline, which are the ticket. So a later one gets the answer of an earlier."""
+    if not ticket:
+        now = first_answer(replicas, "Ping", PingRequest()).time  # A deadline is in the cluster's time, not ours.
+        ticket = f"{os.urandom(16).hex()}-{now + PATIENCE * 10**9}"
+    key, deadline = ticket.split("-")
+    command = Command(method=method, json=arguments, lifetime_seconds=LIFETIME)
+    command.id, command.deadline = bytes.fromhex(key), int(deadline)
+    try:
+        return first_answer(replicas, "Call", command)
+    except TimeoutError as error:
+        raise TimeoutError(f"{error}. The call may have run. To ask again, add the ticket {ticket}") from error
 
 
 if __name__ == "__main__":
-    folder, method, arguments = sys.argv[1:]
+    folder, *words = sys.argv[1:]
     try:
-        answer = call(connect(pathlib.Path(folder)), method, arguments)
+        answer = call(connect(pathlib.Path(folder)), *words)
     except grpc.RpcError as error:
         sys.exit(error.details())
     except TimeoutError as error:
@@ -83,3 +92,4 @@ if __name__ == "__main__":
     outcome = Outcome.Name(answer.outcome).removeprefix("OUTCOME_").lower()
     reason = f" ({answer.reason})" if answer.reason else ""
     print(f"{outcome}{reason} at index {answer.index}, under version {answer.version}: {answer.json}")
+    sys.exit(outcome == "failed")

@@ -44,7 +44,7 @@ const requestBytes = 8 << 10
 type Limits struct {
 	MaxRequests    int // at once
 	MaxHeaderBytes int
-	// A longer body is cut off after one more byte, and the request is then served as it is.
+	// A longer body is cut off after one more byte, and the request is served as it is once the rest has been read, or much of it.
 	MaxBodyBytes int
 
 	RequestWithin  time.Duration // from a request's headers to the end of its body
@@ -100,6 +100,8 @@ type Request struct {
 	stage     stage
 	since     time.Time // of the stage, where that has a time limit
 	more      bool      // the client has not ended its side
+	late      bool      // its body did not end in time
+	dropped   int       // bytes of a body that is too long
 	reset     bool      // by either end
 	credit    int64     // its window, less the first window, which the client may change at any time
 	held      int

@@ -302,10 +302,10 @@ func TestEveryWaitEnds(t *testing.T) {
 	play(t, func(p *peer) {
 		p.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
 		p.want("SETTINGS")
-		p.open(1, "/echo", false)
+		p.open(1, "/count", false)
 		p.open(3, "/echo", false)
 		p.WriteData(3, true, []byte("unread"))
-		p.want("HEADERS", "RST_STREAM CANCEL", "RST_STREAM CANCEL")
+		p.want("HEADERS", "HEADERS", "RST_STREAM CANCEL", "RST_STREAM CANCEL") // The late request gets a response too.
 		p.wantHeld(0, 0)
 		p.want("GOAWAY NO_ERROR", "the end")
 	})

@@ -16,6 +16,9 @@ import (
 // mostUnwritten is how many bytes of frames may wait for the writer while the reader goes on: see rule 3.
 const mostUnwritten = 16 << 10
 
+// mostDropped is how much more is read of a body that is too long. Some clients, such as curl 7, see no response that comes while they send.
+const mostDropped = 16 << 20
+
 var errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
 
 // read runs until the connection fails.
@@ -174,9 +177,15 @@ func (c *connection) gather(id uint32, data []byte, last bool) (*Request, error)
 	if r.more = !last; r.stage != gathering {
 		return nil, nil
 	}
-	before := cap(r.Body)
-	r.Body = append(r.Body, data[:min(len(data), c.MaxBodyBytes+1-len(r.Body))]...)
+	before, kept := cap(r.Body), min(len(data), c.MaxBodyBytes+1-len(r.Body))
+	r.Body, r.dropped = append(r.Body, data[:kept]...), r.dropped+len(data)-kept
 	r.hold(cap(r.Body) - before)
+	if len(r.Body) > c.MaxBodyBytes && r.more && r.dropped < mostDropped {
+		if kept > 0 { // It has just become too long.
+			c.frames.WriteWindowUpdate(id, mostDropped)
+		}
+		return nil, nil
+	}
 	if len(r.Body) <= c.MaxBodyBytes {
 		if r.more {
 			return nil, nil

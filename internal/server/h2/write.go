@@ -105,7 +105,10 @@ func (c *connection) enforceTimes(now time.Time) {
 		c.goAway(http2.ErrCodeNo)
 	}
 	for id, r := range c.requests {
-		if waited := now.Sub(r.since); r.stage == gathering && waited > c.RequestWithin || r.stage == sending && waited > c.ResponseWithin {
+		if waited := now.Sub(r.since); r.stage == gathering && waited > c.RequestWithin {
+			r.stage, r.late = serving, true
+			go c.handle(r) // which can say why
+		} else if r.stage == sending && waited > c.ResponseWithin {
 			c.resetStream(id, http2.ErrCodeCancel)
 		}
 	}
