@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -103,18 +102,8 @@ func (c *Client) checkObservers(ctx context.Context, change Quotas) (silent []st
 	return silent, nil
 }
 
-// quotas returns the present ones. It pings first, since by stale ones a lowering might look like a raise.
+// quotas returns the present ones. By stale ones, a lowering might look like a raise.
 func (c *Client) quotas(ctx context.Context) ([]status.Quota, error) {
-	var own Status
-	err := c.voters().invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
-		if _, err := rpc.Ping(ctx, &api.PingRequest{}); err != nil {
-			return err
-		}
-		reply, err := rpc.Status(ctx, &api.StatusRequest{})
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal([]byte(reply.Json), &own)
-	})
+	own, err := c.voters().FreshStatus(ctx)
 	return own.Quotas, err
 }

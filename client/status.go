@@ -13,7 +13,7 @@ import (
 type Status = status.Status
 
 // Status asks the named replica, once. It needs no majority, so it works when
-// nothing else does. With no name it asks every replica, and returns the first reply.
+// nothing else does. With no name it asks every replica, and returns the first reply, which may be stale.
 func (c *Client) Status(ctx context.Context, name string) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
@@ -23,18 +23,31 @@ func (c *Client) Status(ctx context.Context, name string) (Status, error) {
 	var own Status
 	replica, err := c.replica(name)
 	if err == nil {
-		_, err = c.ask(ctx, replica, func(ctx context.Context, rpc api.RulebookClient) error {
-			reply, err := rpc.Status(ctx, &api.StatusRequest{})
-			if err != nil {
-				return err
-			}
-			return json.Unmarshal([]byte(reply.Json), &own)
-		})
+		_, err = c.ask(ctx, replica, func(ctx context.Context, rpc api.RulebookClient) error { return readStatus(ctx, rpc, &own) })
 	}
 	if err != nil {
 		return Status{}, err
 	}
 	return own, nil
+}
+
+// FreshStatus returns the status of a replica that has executed every command answered so far. It needs a majority.
+func (c *Client) FreshStatus(ctx context.Context) (own Status, err error) {
+	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+		if _, err := rpc.Ping(ctx, &api.PingRequest{}); err != nil {
+			return err
+		}
+		return readStatus(ctx, rpc, &own)
+	})
+	return own, err
+}
+
+func readStatus(ctx context.Context, rpc api.RulebookClient, own *Status) error {
+	reply, err := rpc.Status(ctx, &api.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal([]byte(reply.Json), own)
 }
 
 func (c *Client) firstStatus(ctx context.Context) (Status, error) {

@@ -42,21 +42,25 @@ type quotasReport struct {
 }
 
 func (c *quotasCommand) Run(ctx context.Context, out *output) error {
-	cluster, own, err := c.connect(ctx)
+	cluster, _, err := c.connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
+	own, err := cluster.FreshStatus(ctx)
+	if err != nil {
+		return err
+	}
 	change := client.Quotas{Records: int64(c.Records), Receipts: int64(c.Receipts), LongReceipts: int64(c.LongReceipts)}
 	if c.Fit {
-		if change, err = c.fitting(ctx); err != nil {
+		if change, err = c.fitting(ctx, own.Quotas); err != nil {
 			return err
 		}
 	}
 	before, _, _ := status.Each(own.Quotas)
 	var changed client.QuotasChanged
 	if change != (client.Quotas{}) {
-		if change, err = c.fitObservers(ctx, change); err != nil {
+		if change, err = c.fitObservers(ctx, own.Quotas, change); err != nil {
 			return err
 		}
 		if changed, err = cluster.SetQuotas(ctx, change); err != nil {
@@ -71,7 +75,7 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 		if time.Since(began) > c.Timeout || pause(ctx, pollEvery) != nil {
 			return fmt.Errorf("replica %s cannot yet say how full the quotas are: see `rulebook status`", own.Name)
 		}
-		if own, err = cluster.Status(ctx, ""); err != nil {
+		if own, err = cluster.FreshStatus(ctx); err != nil {
 			return err
 		}
 	}
@@ -87,12 +91,11 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 }
 
 // fitObservers adds to the voters' check of memory, which misses an observer that nobody feeds. Records make room as in SetQuotas.
-func (c *quotasCommand) fitObservers(ctx context.Context, change client.Quotas) (client.Quotas, error) {
+func (c *quotasCommand) fitObservers(ctx context.Context, present []status.Quota, change client.Quotas) (client.Quotas, error) {
 	members, err := c.allMembers(ctx)
 	if err != nil {
 		return change, err
 	}
-	present := members.lead().Status.Quotas
 	for _, m := range members.where(func(m member) bool { return m.observer && m.Status != nil }) {
 		if change.Records == 0 && server.CheckMemoryOf(m.Status, present, machine.Quotas(change)) != nil {
 			change.Records = status.RecordsBeside(present, change.Receipts, change.LongReceipts)
@@ -114,7 +117,7 @@ func (c *quotasCommand) allMembers(ctx context.Context) (roster, error) {
 }
 
 // fitting returns the largest quotas that fit every replica that answers, unless that would lower one below what it holds.
-func (c *quotasCommand) fitting(ctx context.Context) (client.Quotas, error) {
+func (c *quotasCommand) fitting(ctx context.Context, present []status.Quota) (client.Quotas, error) {
 	all, err := c.allMembers(ctx)
 	if err != nil {
 		return client.Quotas{}, err
@@ -128,7 +131,7 @@ func (c *quotasCommand) fitting(ctx context.Context) (client.Quotas, error) {
 	}
 	fitted := machine.QuotasFor(least, level)
 	limits := map[string]int64{status.Records: fitted.Records, status.Receipts: fitted.Receipts, status.LongReceipts: fitted.LongReceipts}
-	for _, q := range all.lead().Status.Quotas {
+	for _, q := range present {
 		if limit := limits[q.Name]; limit < min(q.Used, q.Limit) {
 			return client.Quotas{}, fmt.Errorf("the %s hold %s, and --fit would leave them %s, so calls would be refused. No quota was changed: give their sizes instead",
 				q.Name, humanize.IBytes(uint64(q.Used)), humanize.IBytes(uint64(limit)))

@@ -64,6 +64,17 @@ func TestRecordsMakeRoomOnAnObserverToo(t *testing.T) {
 	changeQuotas(t, c, quotasCommand{Receipts: 10 * gib, target: flags}, "", [2]int64{36, 10})
 }
 
+func TestACutOffReplicasQuotasAreNotShown(t *testing.T) {
+	c := servertest.Start(t, true, "a", "b", "c")
+	cutOff := c.Replicas[0]
+	cutOff.Peers.Shut()
+	defer cutOff.Peers.Open()
+	command := quotasCommand{target: target{Credentials: filepath.Join(c.Dir, "operator"), Addr: []string{cutOff.Client}, Timeout: 2 * time.Second}}
+	if out := new(output); command.Run(t.Context(), out) == nil || out.printed {
+		t.Error("it showed figures that no majority has confirmed")
+	}
+}
+
 func TestFittingFillsNoQuota(t *testing.T) {
 	c, flags := besideAnObserver(t, 40*gib)
 	changeQuotas(t, c, quotasCommand{Records: 44 * gib, Receipts: gib, target: flags}, "", [2]int64{44, 1})
