@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"text/tabwriter"
 	"unicode"
@@ -13,13 +14,36 @@ import (
 	"github.com/mattn/go-isatty"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/logs"
 	"example.com/rulebook/internal/words"
 )
 
 // output is how a command speaks, to a person or to a script.
 type output struct {
 	json    bool
-	printed bool // a result has gone out, and a script expects no second object
+	printed bool      // a result has gone out, and a script expects no second object
+	log     *logs.Log // nil unless the command is a service
+}
+
+// logger makes the command a service, which never waits for the reader of its standard error.
+func (o *output) logger() *slog.Logger {
+	if o.log == nil {
+		o.log = logs.ToStderr(o.json)
+	}
+	return o.log.Logger
+}
+
+func (o *output) stderr() io.Writer {
+	if o.log != nil {
+		return o.log
+	}
+	return os.Stderr
+}
+
+func (o *output) flush() {
+	if o.log != nil {
+		o.log.Flush()
+	}
 }
 
 // result prints value as JSON, or lets show write it for people. Tabs line up.
@@ -50,7 +74,7 @@ func (h harmless) Write(text []byte) (int, error) {
 
 // say writes a line that is not part of the result.
 func (o *output) say(format string, args ...any) {
-	fmt.Fprintf(harmless{os.Stderr}, format+"\n", args...)
+	fmt.Fprintf(harmless{o.stderr()}, format+"\n", args...)
 }
 
 func (o *output) warn(warnings []string) {

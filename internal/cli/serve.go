@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -76,13 +75,6 @@ func (c *serveCommand) Run(ctx context.Context, out *output) error {
 		File: credentials.File, Self: self, Credentials: credentials,
 		Data: data, Log: out.logger(), SnapshotEvery: c.SnapshotEvery, FeedBytes: int(c.FeedMiB) << 20,
 	})
-}
-
-func (o *output) logger() *slog.Logger {
-	if o.json {
-		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, nil))
 }
 
 // serve runs a replica until ctx ends. It listens on host, and at monitor, unless they are empty.

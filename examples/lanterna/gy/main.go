@@ -21,6 +21,7 @@ import (
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/examples/lanterna/gy/gateway"
 	"example.com/rulebook/internal/decimal"
+	"example.com/rulebook/internal/logs"
 	"example.com/rulebook/internal/text"
 )
 
@@ -101,7 +102,9 @@ func isLoopback(address string) bool {
 }
 
 func (o *options) run(ctx context.Context) error {
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	stderr := logs.ToStderr(false)
+	defer stderr.Flush()
+	log := stderr.Logger
 	terms, err := o.terms()
 	if err != nil {
 		return err
