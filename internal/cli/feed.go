@@ -133,7 +133,7 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 }
 
 func (c *feedCommand) print(parts iter.Seq2[client.FeedPart, error]) error {
-	meter := startLagMeter(c.Stats)
+	meter := startLagMeter(c.Stats, os.Stderr)
 	defer meter.stop()
 	var text []byte
 	for part, err := range parts {

@@ -70,11 +70,12 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	defer reader.Close()
-	meter := startLagMeter(c.Stats)
+	log := out.logger()
+	meter := startLagMeter(c.Stats, out.stderr())
 	defer meter.stop()
 	exporter := kafka.Exporter{
 		Options: options, Topic: c.topic(), Source: reader.Feed, Query: c.query(c.After), Events: c.Events, Reset: c.Reset, Quoted: c.Quoted,
-		OnDelivered: meter.note, OnWait: meter.waits, Log: out.logger(),
+		OnDelivered: meter.note, OnWait: meter.waits, Log: log,
 	}
 	if c.Archive != "" {
 		archived := &archivedFeed{place: c.Archive, out: out}

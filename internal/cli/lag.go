@@ -2,7 +2,7 @@ package cli
 
 import (
 	"encoding/json"
-	"os"
+	"io"
 	"sync"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 // lagMeter measures a follower of the feed, from each write's logged time until it is passed on.
 type lagMeter struct {
 	stop func()
+	to   io.Writer
 
 	mu            sync.Mutex
 	latest, whole lags
@@ -28,8 +29,8 @@ type lags struct {
 }
 
 // startLagMeter reports at an interval, and on the whole run when it is stopped. With 0 it does nothing.
-func startLagMeter(every time.Duration) *lagMeter {
-	m := &lagMeter{stop: func() {}, latest: lags{since: time.Now()}, whole: lags{since: time.Now()}}
+func startLagMeter(every time.Duration, to io.Writer) *lagMeter {
+	m := &lagMeter{stop: func() {}, to: to, latest: lags{since: time.Now()}, whole: lags{since: time.Now()}}
 	if every <= 0 {
 		return m
 	}
@@ -81,7 +82,7 @@ func (m *lagMeter) report(over string, l *lags) {
 	if m.waitingFor != "" {
 		line["alarm"] = m.waitingFor
 	}
-	json.NewEncoder(os.Stderr).Encode(line)
+	json.NewEncoder(m.to).Encode(line)
 	*l = lags{since: time.Now()}
 }
 
