@@ -10,6 +10,33 @@ type Margin struct {
 	Restart map[string]Effect `json:"restart"`
 	// Reboot says the same of restarting its machine, or of moving it to another.
 	Reboot map[string]Effect `json:"reboot"`
+
+	// Counted has, by name, the voters and learners that can count towards a majority now: they are in reach, they serve,
+	// and their disks do not hang. Releases before 1.4.0 leave out this field and the next two.
+	Counted map[string]Counted `json:"counted,omitempty"`
+	// Hung names those that serve, but count for nothing, since their disks hang.
+	Hung []string `json:"hung_disks,omitempty"`
+	// Batch is the last that this voter has released.
+	Batch uint64 `json:"batch,omitempty"`
+}
+
+// Counted is what is known of a member that counts.
+type Counted struct {
+	// Saved is the last batch that it has attested.
+	Saved uint64 `json:"saved_batch"`
+	// Misses names the others that count, and that it does not reach.
+	Misses []string `json:"misses,omitempty"`
+}
+
+// Confirmed reports whether all who count have saved a batch. One that died in silence before that batch, or whose disk
+// hung while it was idle, is counted for a moment longer. So whoever acts on a margin orders a ping, and waits for this.
+func (m *Margin) Confirmed(batch uint64) bool {
+	for _, member := range m.Counted {
+		if member.Saved < batch {
+			return false
+		}
+	}
+	return true
 }
 
 // Effect is what the restart of one voter does to the cluster.

@@ -1,11 +1,12 @@
 // Package voters describes who votes in a cluster, and how that may change.
 //
-// A member goes through these stages, and never back:
+// A member goes through these stages:
 //
 //	Learner --> Promoting --> Voter --> Leaving --> Removed
 //
 // An operator's command starts each change, by putting a new [List] in the replicated state. For Promoting and Leaving,
 // the leader then changes the quorum, and settles the list once that is committed. One member is on its way at a time.
+// The only way back is from Leaving to Voter, when the leader calls off a removal that it has been unable to begin.
 //
 // A member keeps its number, name, site and addresses for life, and no other ever gets its number or name. So a disk or
 // a key of a removed voter cannot pass for a present one. A voter moves by being replaced.
@@ -129,6 +130,14 @@ func (l List) Settled() List {
 		return l.with(number, m, Removed)
 	}
 	return l.with(number, m, Voter)
+}
+
+// CalledOff returns the list that follows if the member that is leaving stays after all.
+func (l List) CalledOff() List {
+	m, number := l.Unsettled()
+	next := l.with(number, m, Voter)
+	next.Orders = slices.DeleteFunc(next.Orders, func(o Order) bool { return o.Step == Remove && o.Name == m.Name })
+	return next
 }
 
 // with returns the next list, which has a member at a stage under a number that is its own or the next.

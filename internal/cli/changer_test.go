@@ -16,8 +16,10 @@ func TestAPromotionNeedsOnlyTheLeaderToReachTheLearner(t *testing.T) {
 	for _, r := range servertest.Start(t, false, "a", "b", "c").Replicas {
 		address := doctored{Backend: r.Node, book: r.Node.Book(), status: func(s *status.Status) {
 			s.Peers = []status.Peer{{Name: "a1", State: status.Serving}, {Name: "b2", State: status.Serving}, {Name: "c3", State: status.Serving}}
+			s.Margin = &status.Margin{Counted: map[string]status.Counted{"a1": {}, "b2": {}, "c3": {}}}
 			if s.Leader = "b2"; s.Name == s.Leader {
 				s.Learners = []status.Peer{{Name: "d4", State: status.Serving}}
+				s.Margin.Counted["d4"] = status.Counted{}
 			}
 		}}.serve(t)
 		config.Replicas = append(config.Replicas, client.Replica{Name: r.Name, Site: r.Site, Address: address})

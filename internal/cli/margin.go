@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
@@ -22,6 +24,9 @@ func showMargin(w io.Writer, s *client.Status) {
 	m := s.Margin
 	if m == nil || len(m.Restart) == 1 {
 		return
+	}
+	if len(m.Hung) > 0 {
+		fmt.Fprintf(w, "The disk hangs, so it counts towards no majority: %s\n", strings.Join(m.Hung, ", "))
 	}
 	if m.Spare > 0 {
 		fmt.Fprintf(w, "Voters to spare: %d. Any one may be restarted now.\n", m.Spare)
@@ -57,6 +62,34 @@ func showRemovals(w io.Writer, removed []string) {
 	} else if len(removed) > 0 {
 		fmt.Fprintf(w, "Removed, with keys that are still good: %s. After %d more, the credentials must be rotated.\n", strings.Join(removed, ", "), cluster.MostRemovals-len(removed))
 	}
+}
+
+// confirmedSurvey orders a ping, and returns a survey in which every voter that is counted on has saved that.
+// Otherwise a disk that began to hang while the cluster was idle would go unnoticed.
+func (t *target) confirmedSurvey(ctx context.Context) (client.Config, roster, error) {
+	config, members, err := t.survey(ctx)
+	if err != nil || len(members.serving()) == 0 {
+		return config, members, err
+	}
+	config.Site = members.lead().Site
+	connection, err := client.New(config)
+	if err != nil {
+		return config, nil, err
+	}
+	defer connection.Close()
+	pinged, err := connection.FreshStatus(ctx)
+	if err != nil {
+		return config, nil, fmt.Errorf("restart no voter now, since the cluster does not answer: %w", err)
+	}
+	unconfirmed := func(m member) bool {
+		return pinged.Margin != nil && m.Status.Margin != nil && !m.Status.Margin.Confirmed(pinged.Margin.Batch)
+	}
+	for began := time.Now(); time.Since(began) < t.Timeout && pause(ctx, pollEvery) == nil; {
+		if config, members, err = t.survey(ctx); err != nil || !slices.ContainsFunc(members.serving(), unconfirmed) {
+			return config, members, err
+		}
+	}
+	return config, nil, errors.New("restart no voter now, since some have yet to save the latest commands. See `rulebook status`")
 }
 
 // checkRestart is nil if the cluster would go on serving without a replica.

@@ -25,7 +25,7 @@ type statusCommand struct {
 func (*statusCommand) Help() string {
 	return `It asks every replica, and needs no majority. It prints what they say, and then fails unless one of them serves, which takes a majority. A script that needs them all to serve passes --wait.
 
-It says how many more voters can fail, and warns of any restart that would pause or stop the cluster. A script asks that with --may-restart.
+It says how many more voters can fail, and warns of any restart that would pause or stop the cluster. A voter counts only while it serves, its disk does not hang, and it reaches enough of the others. A script asks with --may-restart, which first has every disk save a ping.
 
 Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Any learner follows, and then the observers, as the tree in which they are fed.
 
@@ -50,10 +50,13 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 		cluster.Close()
 		return cmp.Or(out.result(own, nil), roster{{Name: own.Name, Status: &own}}.outage())
 	}
-	if members == nil {
-		if config, members, err = c.survey(ctx); err != nil {
-			return err
-		}
+	if c.MayRestart != "" {
+		config, members, err = c.confirmedSurvey(ctx)
+	} else if members == nil {
+		config, members, err = c.survey(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	if members, err = c.withFollowers(ctx, config, members); err != nil {
 		return err
