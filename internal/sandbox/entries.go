@@ -72,7 +72,7 @@ func (in *Instance) deleteRow(stack []uint64) {
 func (in *Instance) getKept(stack []uint64) {
 	formers := in.program.description.Formers
 	former, key := in.position(stack[2], len(formers)), in.key(stack, false)
-	row, replayed := in.records.replayed()
+	row, replayed := in.replayed(ask{getsKept, former}, key)
 	if !replayed {
 		var err error
 		row.value, row.found, err = in.records.entries.KeptRow(key, former)
@@ -83,7 +83,7 @@ func (in *Instance) getKept(stack []uint64) {
 
 func (in *Instance) getTimer(stack []uint64) {
 	timer, key := in.position(stack[2], len(in.program.description.Timers)), in.key(stack, false)
-	answer, replayed := in.records.replayed()
+	answer, replayed := in.replayed(ask{getsTimer, timer}, key)
 	if !replayed {
 		due, err := in.records.entries.Due(key, timer)
 		answer.value = binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(due))
@@ -98,7 +98,7 @@ func (in *Instance) setTimer(stack []uint64) {
 	if at != 0 {
 		at = max(at, in.earliestTimer())
 	}
-	if !in.records.written() {
+	if !in.written(ask{setsTimer, timer}, key) {
 		in.check(in.records.entries.SetTimer(key, timer, at))
 	}
 }
@@ -122,7 +122,7 @@ func (in *Instance) emit(stack []uint64) {
 		in.check(&Failure{protocol.TooManyEvents, fmt.Sprintf("it emits %d events of %d bytes in all, and the limits are %d and %d",
 			in.events, in.eventBytes, MaxEvents, MaxEventBytes)})
 	}
-	if !in.records.written() {
+	if !in.written(ask{emits, event}, key) {
 		in.check(in.records.entries.Emit(key, event, value))
 	}
 }
