@@ -115,6 +115,9 @@ func (w *writer) line(ctx context.Context, r table.Record) error {
 	if w.text, err = w.printer.AppendEntry(w.text, settled.Entry, settled.Record.Layout); err != nil {
 		return err
 	}
+	if settled.Fuel > 0 { // The cluster has yet to store those steps, and a repair could change them.
+		w.text = append(w.text, `,"provisional":true`...)
+	}
 	w.text = append(w.text, "}\n"...)
 	return w.count(r, settled.Entry)
 }
