@@ -82,6 +82,21 @@ func TestAWriteThatWaitsForMemoryHoldsUpNoOtherCall(t *testing.T) {
 	})
 }
 
+// Only trying makes progress, so to rest would only use up the call's time.
+func TestACallThatIsCatchingUpGoesAgainAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t)
+		d.offer(1)
+		for try := range 20 {
+			var out api.Commands
+			if d.link.fill(&out); len(out.Commands) != 1 {
+				t.Fatalf("try %d sent %v", try, out.Commands)
+			}
+			d.hear(d.link, &api.Answers{Answers: []*api.Answer{{Tag: 1, Refusal: &api.Refusal{Code: protocol.CatchingUp, Retryable: true}}}})
+		}
+	})
+}
+
 func TestOverloadIsWorkedOffInOrder(t *testing.T) {
 	t.Run("with a limit", func(t *testing.T) { workOff(t, false, 0, 50) })
 	t.Run("without one", func(t *testing.T) { workOff(t, true, 2000, 100) })
