@@ -47,6 +47,8 @@ type Timers struct {
 	// LagSeconds is how long the most overdue timer has been due. It leaves out those that wait for a later version.
 	LagSeconds float64 `json:"lag_seconds"`
 	Timers     []Timer `json:"timers"`
+	// Modules counts those, the active one included, whose code may still have timers to run. A replica keeps each compiled.
+	Modules int `json:"-"`
 	// RepairNeeded says that a repair was rolled back before all the timers that it took over had run.
 	RepairNeeded bool `json:"repair_needed,omitempty"`
 	// RepairReorders says which steps a repair would now put out of order, so that it is refused. It is empty from format level 5 on.

@@ -196,8 +196,8 @@ type Migration struct {
 }
 
 // RepairAdvice tells an operator what Migration.RepairNeeded means, and what to do.
-const RepairAdvice = "No conversion is trusted, so calls that need an unconverted record are refused. " +
-	"Run `rulebook upgrade RULES --repair` with rules whose conversion is right, and then `rulebook migration resume`"
+const RepairAdvice = "No conversion or job is trusted, so calls that need an unconverted record are refused, as are those on a key that a job has yet to reach. " +
+	"Run `rulebook upgrade RULES --repair` with rules whose conversion or job is right, and then `rulebook migration resume`"
 
 // Schedule is an upgrade that waits for its time.
 type Schedule struct {

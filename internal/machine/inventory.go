@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine/entry"
 )
@@ -59,12 +60,24 @@ func (c *Catalog) DescribeTimers(contents *Contents, now int64) *status.Timers {
 		return nil
 	}
 	all := &status.Timers{Paused: c.TimersPaused, LagSeconds: time.Duration(now - min(contents.Earliest, now)).Seconds(), Timers: []status.Timer{}}
+	all.Modules = c.timerModules(contents.Oldest)
 	all.RepairNeeded = c.anyTimerHeld(contents)
 	all.RepairReorders = c.repairReorders(contents, now)
 	for id := range c.Timers {
 		all.Timers = append(all.Timers, c.countTimers(uint8(id), contents))
 	}
 	return all
+}
+
+// timerModules counts the modules that have timers, from some version on.
+func (c *Catalog) timerModules(oldest uint32) int {
+	modules := map[protocol.Hash]bool{}
+	for i := max(int(oldest), 1) - 1; i < len(c.Versions); i++ {
+		if v := &c.Versions[i]; len(v.Description.Timers) > 0 {
+			modules[v.Module] = true
+		}
+	}
+	return len(modules)
 }
 
 func (c *Catalog) countTimers(id uint8, contents *Contents) status.Timer {

@@ -136,6 +136,12 @@ func (s *meeting) show(what string, keys []string) (lines []string) {
 		}
 		kind := []string{"migration", "job", "drop"}[g.Kind]
 		return []string{kind + " " + pairs("left", usage.Unconverted, "stuck", g.Stuck, "failed", g.Failed, "paused", flag(g.Paused), "layouts", usage.Layouts())}
+	case "verdicts":
+		for _, v := range c.Versions {
+			lines = append(lines, pairs("version", v.Number, "verdict", v.Probation.Verdict))
+		}
+	case "modules":
+		return []string{fmt.Sprint(s.timers().Modules)}
 	case "jobs":
 		for _, j := range c.Jobs {
 			lines = append(lines, pairs("id", j.ID, "total", j.Total, "failed", j.Failed, "ended", flag(j.EndedAt != 0), "stopped", flag(j.Stopped)))

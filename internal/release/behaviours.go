@@ -139,6 +139,8 @@ const (
 	DroppedRepairHoldsSteps Behaviour = 5
 	// ProbationLeavesJobs keeps a failed probation from pausing a job or a drop, and the resuming of one from overruling that probation.
 	ProbationLeavesJobs Behaviour = 5
+	// RollbacksKeepTheirVerdicts leaves a version failed if its probation rolled it back. Before, resuming a sweep with its module overrules that too.
+	RollbacksKeepTheirVerdicts Behaviour = 5
 	// JobsMarkFailures notes in an entry each job that has failed for it, and lets an operator retry the job there.
 	JobsMarkFailures Behaviour = 5
 )

@@ -99,7 +99,7 @@ func (r *voting) wouldResumeSweep(c machine.Ceiling) bool {
 		return false
 	}
 	records, _, _ := status.Each(r.quotas())
-	return records.Used < c.NewRecords
+	return records.Used < min(c.NewRecords, records.Limit+records.Limit/status.Overdraft)
 }
 
 // ceilingFor shares out the room on a disk, for a state of some size. Each quota may take half of what is left, and

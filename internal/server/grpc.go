@@ -20,6 +20,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/size"
@@ -152,12 +153,20 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 		Migration: migrationOf(catalog),
 		Schedule:  scheduleOf(catalog.Schedule),
 	}
+	countWhatCallsPassed(reply.Migration, s.backend.Status().Migration)
 	if v, obstacle := catalog.Previous(); obstacle != nil {
 		reply.Obstacle = text(obstacle.Error())
 	} else {
 		reply.Fallback = versionOf(v)
 	}
 	return reply, nil
+}
+
+// countWhatCallsPassed brings a pass's progress up to date. The catalog has only that of the last sweep step.
+func countWhatCallsPassed(m *api.Migration, now *status.Migration) {
+	if m != nil && now != nil && now.Version == m.Version && now.Total == m.Total && now.Doing == m.Doing {
+		m.Left = min(m.Left, now.Total-now.Converted)
+	}
 }
 
 func parseModule(hexadecimal string) (module protocol.Hash, refusal *api.Refusal) {

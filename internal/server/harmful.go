@@ -5,13 +5,31 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
 )
 
-// checkHarm keeps out of the log the operator's commands that would lose or reorder steps at the cluster's level.
-// The state machine cannot refuse them, since it must agree with that of earlier releases.
+// checkHarm keeps out of the log an operator's command that would do harm which the state machine cannot refuse.
 func (s *Server) checkHarm(ctx context.Context, c *machine.Command) *api.Refusal {
+	if known := s.backend.Catalog(); c.Kind == machine.Activate && !c.Repair && known != nil && len(known.Timers) > 0 && c.Replaces == known.Active().Number {
+		return checkModules(s.backend.Status().Timers, s.advice.Memory().Smallest.Memory)
+	}
+	return s.checkSteps(ctx, c)
+}
+
+// checkModules refuses an upgrade after which overdue timers would need more old modules than a replica with some memory keeps compiled.
+func checkModules(timers *status.Timers, memory int64) *api.Refusal {
+	if timers == nil || memory == 0 || int64(timers.Modules) <= max(memory>>30&^1, 2) {
+		return nil
+	}
+	return refuse(protocol.CatchingUp, "timers are overdue from %d modules, and the smallest voter cannot keep so many compiled, so all calls would wait for the compiler. "+
+		"Nothing was changed. Let them run first (see `rulebook timers`), or upgrade with --repair, which gives them the new code", timers.Modules)
+}
+
+// checkSteps refuses the commands that would lose or reorder steps at the cluster's level.
+// The state machine cannot refuse them, since it must agree with that of earlier releases.
+func (s *Server) checkSteps(ctx context.Context, c *machine.Command) *api.Refusal {
 	if !c.Repair && c.Kind != machine.Rollback && c.Kind != machine.Job {
 		return nil
 	}
