@@ -137,6 +137,7 @@ type Keeper struct {
 
 	fetchAt       int // tick
 	fetchFailures int
+	crowdedOut    bool // the disk had no room for the snapshot that it must copy
 	sourceless    bool
 	shortcut      shortcut
 
@@ -302,7 +303,7 @@ func (k *Keeper) fetch(needed uint64) {
 	l.Log.Info("fetching a snapshot", "from", from.Name)
 	k.Snapshots.copy(func() error { return k.cfg.Disk.FetchSnapshot(from, 0) }, func(err error) {
 		k.fetchAt = l.Ticks() + fetchRetryTicks
-		if err == nil {
+		if k.noteFetch(err); err == nil {
 			k.fetchFailures, k.Snapshots.alarm = 0, ""
 			return
 		}

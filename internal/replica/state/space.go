@@ -1,10 +1,12 @@
 package state
 
 import (
+	"errors"
 	"math"
 	"time"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // hurryAfter is the least time from one snapshot to the next, however short of room the log is.
@@ -45,8 +47,16 @@ func (k *Keeper) Space() status.Disk {
 	return space
 }
 
-// logFits returns how much log the disk has room for, beside the next snapshot.
+// noteFetch takes the end of a copy that the replica cannot do without. Once one has lacked room, the log gives way until one succeeds.
+func (k *Keeper) noteFetch(err error) {
+	k.crowdedOut = err != nil && (k.crowdedOut || errors.Is(err, consensus.ErrFull))
+}
+
+// logFits returns how much log the disk has room for, beside the next snapshot. One that it must copy may be far larger than its own.
 func (k *Keeper) logFits() uint64 {
+	if k.crowdedOut {
+		return 0
+	}
 	if k.space.Total == 0 {
 		return math.MaxUint64
 	}

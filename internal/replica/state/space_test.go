@@ -1,6 +1,7 @@
 package state
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -21,8 +22,9 @@ type trimmedLog struct {
 func (l *trimmedLog) Base() uint64      { return l.base }
 func (l *trimmedLog) Trim(index uint64) { l.base = index }
 
-func TestALogThatDoesNotFitIsShedAndThenAsksForASnapshot(t *testing.T) {
-	const mib, batches, snapshot = 1 << 20, 300, 200
+// keeperWith returns one whose log has so many batches of a MiB.
+func keeperWith(batches, snapshot uint64) (*Keeper, *trimmedLog) {
+	const mib = 1 << 20
 	log := new(trimmedLog)
 	k := &Keeper{cfg: Config{Log: log, Roster: members.NewRoster(nil, cluster.File{}, 0, 1), Sizes: Sizes{LogKept: mib}}}
 	k.Trimmer = &Trimmer{cfg: &k.cfg, keeper: k}
@@ -30,9 +32,32 @@ func TestALogThatDoesNotFitIsShedAndThenAsksForASnapshot(t *testing.T) {
 	k.Snapshots.onDisk.Index = snapshot
 	k.Trimmer.Inherit(0, 0)
 	data := make([]byte, mib-entryBytes)
-	for i := range uint64(batches) {
+	for i := range batches {
 		k.Trimmer.Saving([]consensus.Write{{Entries: []*raftpb.Entry{{Index: new(i + 1), Data: data}}}})
 	}
+	return k, log
+}
+
+func TestTheLogGivesWayToASnapshotThatMustBeCopied(t *testing.T) {
+	const mib, batches, snapshot = 1 << 20, 300, 200
+	k, log := keeperWith(batches, snapshot)
+	k.NoteSpace(status.Disk{Total: 1000 * mib, Snapshot: mib, Log: batches * mib, Free: 699 * mib}, snapshot)
+	k.noteFetch(io.ErrUnexpectedEOF)
+	if k.Trimmer.shed(batches); log.base != 0 {
+		t.Errorf("after a broken transfer, the log begins after %d", log.base)
+	}
+	k.noteFetch(consensus.ErrFull)
+	if k.Trimmer.shed(batches); log.base != snapshot {
+		t.Errorf("after a transfer that lacked room, the log begins after %d", log.base)
+	}
+	if k.noteFetch(nil); k.logFits() == 0 {
+		t.Error("it keeps no log, though it has the snapshot")
+	}
+}
+
+func TestALogThatDoesNotFitIsShedAndThenAsksForASnapshot(t *testing.T) {
+	const mib, batches, snapshot = 1 << 20, 300, 200
+	k, log := keeperWith(batches, snapshot)
 	for _, c := range []struct {
 		file    int64 // the snapshot's, in MiB
 		base    uint64

@@ -1,0 +1,42 @@
+package server_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/rulebook/internal/server/servertest"
+)
+
+func TestCallersCannotTakeTheLastRoomOfFullDisks(t *testing.T) {
+	t.Parallel()
+	l, shop := startLaggard(t, servertest.Start(t, true, "a"), true)
+	l.advice.SetDisksFull(true)
+	var ordered atomic.Int64
+	go func() {
+		for {
+			select {
+			case command := <-l.held:
+				ordered.Add(1)
+				l.run(command)
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	c := speaking(t, 2, l.address, shop)
+	c.want(t, `503 {"code":"disk_full"`, "POST /v1/call/get", `{"acount": "ann"}`)
+	if ordered.Load() != 0 {
+		t.Error("a misspelt call ordered a command")
+	}
+
+	began := time.Now()
+	c.want(t, "200 ", "GET /v1/describe", "")
+	for range 100 {
+		_, err := c.do("GET /v1/describe", "")
+		must(t, err)
+	}
+	if took := time.Since(began); ordered.Load() > 1+int64(took/time.Second) {
+		t.Errorf("%d commands were ordered in %v", ordered.Load(), took)
+	}
+}
