@@ -92,7 +92,7 @@ func TestACallThatIsCatchingUpGoesAgainAtOnce(t *testing.T) {
 			if d.link.fill(&out); len(out.Commands) != 1 {
 				t.Fatalf("try %d sent %v", try, out.Commands)
 			}
-			d.hear(d.link, &api.Answers{Answers: []*api.Answer{{Tag: 1, Refusal: &api.Refusal{Code: protocol.CatchingUp, Retryable: true}}}})
+			d.hear(d.link, &api.Answers{Answers: []*api.Answer{{Tag: 1, Refusal: &api.Refusal{Code: protocol.CatchingUp, Retryable: true, Index: 7}}}})
 		}
 	})
 }
