@@ -82,6 +82,12 @@ func (d Disk) ForGrowth() int64 { return (d.spare(100) + d.Stretch()) / 2 }
 // Outgrown reports whether the next snapshot would not fit even beside an empty log. Refusing growth no longer helps then.
 func (d Disk) Outgrown() bool { return d.spare(100)+2*d.Stretch() < 0 }
 
+// Without returns the disk as it would be at best, if the state lost some bytes.
+func (d Disk) Without(bytes int64) Disk {
+	d.State, d.Growth = d.State-bytes, max(d.Growth-bytes, -d.Snapshot)
+	return d
+}
+
 // Exhausted reports whether the log is about to take the last of the room.
 func (d Disk) Exhausted() bool {
 	return d.Free < max(d.Slack()/2, d.Stretch()/4) || d.Unarchived > d.forArchives() && !d.Outgrown()

@@ -48,8 +48,14 @@ func (r *voting) watchVoters() {
 			consider(voter, p.Report.Memory)
 		}
 	}
-	// Receipts expire by logged time, which moves only with commands.
-	if r.watchMemory(smallest) && r.raft.Leads() && r.serving() && r.loop.Ticks()%expiryTicks == 0 {
+	if r.watchMemory(smallest) {
+		r.letReceiptsExpire(expiryTicks)
+	}
+}
+
+// letReceiptsExpire orders a ping now and then, while calls are refused. Receipts expire by logged time, which moves only with commands.
+func (r *voting) letReceiptsExpire(everyTicks int) {
+	if r.raft.Leads() && r.serving() && r.loop.Ticks()%everyTicks == 0 {
 		r.intake.Admit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {})
 	}
 }

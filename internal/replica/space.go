@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
@@ -14,6 +15,9 @@ import (
 
 // ceilingTicks is the least time between two changes of the ceiling.
 const ceilingTicks = 50
+
+// ceilingOutlasts is how long the ceiling on new records stays for a voter that is away. That covers a restart, and spares callers a dead voter's disk.
+const ceilingOutlasts = 5 * time.Minute
 
 // NoteSpace takes a measurement of the disk, and the batch of the snapshot that it counts.
 func (r *Replica) NoteSpace(space status.Disk, snapshot uint64) {
@@ -66,6 +70,9 @@ func (r *voting) watchDisks() {
 	}
 	dispensable := max(present-r.roster.Majority(), 0)
 	r.advice.SetDisksFull(exhausted > dispensable && present >= r.roster.Majority())
+	if r.advice.DisksFull() && r.applier.Shown().Usage.Receipts > 0 {
+		r.letReceiptsExpire(10 * expiryTicks) // seldom, since each ping takes room
+	}
 	if r.raft.Leads() && r.serving() && r.loop.Ticks() >= r.ceilingAt {
 		r.moveCeiling(tight, dispensable)
 	}
@@ -82,6 +89,9 @@ func (r *voting) moveCeiling(tight []voterDisk, dispensable int) {
 	if len(tight) > dispensable {
 		wanted.Quotas = ceilingFor(tight[dispensable].Disk, size, r.quotas()).Quotas
 	}
+	if held := shown.Catalog.Ceiling.NewRecords; held > 0 && r.missesAShortDisk() {
+		wanted.NewRecords = min(cmp.Or(wanted.NewRecords, held), held)
+	}
 	settled := near(shown.Catalog.Ceiling, wanted, d.Stretch()/16) && !r.wouldResumeSweep(wanted)
 	if settled || !release.DiskCeiling.At(shown.Catalog.Level) {
 		return
@@ -91,6 +101,19 @@ func (r *voting) moveCeiling(tight []voterDisk, dispensable int) {
 	}
 	r.ceilingAt = r.loop.Ticks() + ceilingTicks
 	r.intake.Admit((&machine.Command{Kind: machine.SetCeiling, Ceiling: wanted}).Append(nil), func(machine.Receipt, error) {})
+}
+
+// missesAShortDisk reports whether a voter that is away or loading may be short of disk. Less knowledge must not lift the ceiling.
+func (r *voting) missesAShortDisk() bool {
+	for voter := range r.roster.Counted().All() {
+		if p := r.roster.Peer(voter); voter != r.Self && !p.NeedsNoCeiling {
+			current := r.roster.Reachable(voter) && p.DiskSeenAt == p.ReportedAt
+			if !current && r.loop.Elapsed()-p.DiskSeenAt < ceilingOutlasts {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // wouldResumeSweep reports whether a sweep awaits room that a ceiling leaves, as deletes may make without moving it.
@@ -103,19 +126,24 @@ func (r *voting) wouldResumeSweep(c machine.Ceiling) bool {
 }
 
 // ceilingFor shares out the room on a disk, for a state of some size. Each quota may take half of what is left, and
-// so the shares shrink as any is used. On a disk that is outgrown, refusing charges would gain nothing.
+// so the shares shrink as any is used. On a disk that is outgrown, refusing charges gains nothing, unless the receipts' expiry would save it.
 func ceilingFor(d status.Disk, size int64, quotas []status.Quota) machine.Ceiling {
 	records, receipts, long := status.Each(quotas)
 	unseen := size - d.State // that voter may be behind
 	c := machine.Ceiling{NewRecords: max(records.Used+d.ForNewRecords()-unseen, 1)}
-	if d.Outgrown() {
+	if d.Outgrown() && d.Without(receipts.Used+long.Used).Outgrown() {
 		return c
 	}
-	share := max(d.ForGrowth()-unseen, 0) / 2
-	c.Records = max(records.Used+share, c.NewRecords)
-	c.Receipts = max(receipts.Used+share, d.Stretch()/4) // or a quiet spell would leave no room for any
-	c.LongReceipts = max(long.Used+share, 1)
+	left := max(d.ForGrowth()-unseen, 0)
+	c.Records = max(records.Used+left/2, c.NewRecords)
+	c.Receipts = max(receiptsWithin(receipts.Used, left), d.Stretch()/4) // or a quiet spell would leave no room for any
+	c.LongReceipts = max(receiptsWithin(long.Used, left), 1)
 	return c
+}
+
+// receiptsWithin returns a ceiling on receipts, given the room that is left. Callers may overdraw it, and that must fit too, or each overdraft would earn another.
+func receiptsWithin(used, left int64) int64 {
+	return min(used+left/2, (used+left)*status.Overdraft/(status.Overdraft+1))
 }
 
 // near reports whether two ceilings bound the same things, and differ by no more than some bytes.

@@ -47,3 +47,21 @@ func TestTheCeilingLeavesRoomForCharges(t *testing.T) {
 		t.Errorf("on a disk that is outgrown, got %+v", got)
 	}
 }
+
+func TestOverdraftsOfReceiptsDoNotRatchetTheCeiling(t *testing.T) {
+	d := status.Disk{Total: 200 * mib, Free: 200 * mib}
+	ceiling := func() machine.Ceiling {
+		return ceilingFor(d, d.State, []status.Quota{{Name: status.Records}, {Name: status.Receipts, Used: d.State}})
+	}
+	for range 100 { // each time, a new caller takes all that it may
+		most := ceiling().Receipts
+		d.State = max(d.State, most+most/status.Overdraft)
+		d.Growth = d.State
+	}
+	if d.ForGrowth() < 0 {
+		t.Errorf("receipts take %d MiB, which is %d more than fit", d.State/mib, -d.ForGrowth()/mib)
+	}
+	if d.Free -= 50 * mib; !d.Outgrown() || ceiling().Receipts == 0 {
+		t.Errorf("on a disk that only receipts have outgrown, the ceiling is %+v", ceiling())
+	}
+}

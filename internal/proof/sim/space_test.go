@@ -96,8 +96,55 @@ func TestOneVotersDiskStopsNoChargeUnlessTheMajorityNeedsIt(t *testing.T) {
 		third.start()
 		c.runFor(3 * time.Second)
 		small.crash()
-		if c.runFor(3 * time.Second); open() != "" {
+		if c.runFor(3 * time.Second); open() != protocol.StateFull {
+			t.Error("a new record is let in, although the small voter may only be restarting")
+		}
+		if c.runFor(5 * time.Minute); open() != "" {
 			t.Error("a dead voter's disk still holds the state down")
+		}
+	})
+}
+
+func TestARestartOfAShortVoterLiftsNoCeiling(t *testing.T) {
+	for name, after := range map[string]int{"a follower": 0, "the leader": 2} {
+		t.Run(name, func(t *testing.T) {
+			inClub(t, func(c club) {
+				volumes, small := c.mountVolumes(), c.machines[(c.lastLeader+after)%3+1]
+				c.join(joining{First: 1, Last: 200, In: 1e9})
+				volumes[small] = volumeOf(small, 1<<20, 95)
+				c.runFor(2 * time.Second)
+				open := func() string { return c.refusal(joining{First: 1000, Last: 1000, In: 1e9}.call()) }
+				small.stop()
+				small.loadsIn = 5 * time.Second
+				for second := range 15 {
+					if second == 3 {
+						small.start()
+					}
+					if c.runFor(time.Second); open() != protocol.StateFull {
+						t.Fatalf("a new record is let in, %d s after the stop", second+1)
+					}
+				}
+				clear(volumes)
+				if c.runFor(2 * time.Second); open() != "" {
+					t.Error("with room again, a new record is refused")
+				}
+			})
+		})
+	}
+}
+
+func TestReceiptsExpireOnFullDisks(t *testing.T) {
+	inClub(t, func(c club) {
+		volumes := c.mountVolumes()
+		keyed := machine.Command{Kind: machine.Ping, ID: machine.ID{9}, Deadline: c.status().Time.Add(5 * time.Second).UnixNano()}
+		c.leader().boot.replica.Submit(keyed.Append(nil), func(machine.Receipt, error) {})
+		c.each(func(h *host) { volumes[h] = volume{total: 1 << 20, others: 1 << 20} })
+		c.await("a receipt on full disks", time.Second, func() bool { return c.disksFull() && c.status().Receipts == 1 })
+		c.await("it expires", 2*time.Minute, func() bool { return c.status().Receipts == 0 })
+		c.runFor(time.Second)
+		index := c.status().Index
+		if c.runFor(5 * time.Second); c.status().Index != index {
+			t.Error("the log goes on growing")
 		}
 	})
 }

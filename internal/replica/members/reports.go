@@ -74,6 +74,10 @@ type Peer struct {
 	Voice       consensus.Voice
 	Base        uint64                // where its log starts
 	Checkpoints [2]machine.Checkpoint // its last two, in case it is just ahead of us
+	// DiskSeenAt is when it last reported on its disk, which it cannot do while it loads. NeedsNoCeiling says that
+	// this had plenty of room, or too little for any refusal to help.
+	DiskSeenAt     time.Duration
+	NeedsNoCeiling bool
 
 	heardAt    int              // tick, plus one; 0 if it is lost
 	heardUsAt  int              // the tick, plus one, of its last report that said so
@@ -128,6 +132,9 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 	p.Voice, p.Base, p.Report, p.ReportedAt, p.reportedBy = envelope.Voice(), envelope.Base, report, now, envelope.FromBoot
 	if report.RoundTrips[r.self] != 0 {
 		p.heardUsAt = r.loop.Ticks() + 1
+	}
+	if d := report.Disk; report.State == status.Serving || d.Total > 0 {
+		p.DiskSeenAt, p.NeedsNoCeiling = now, d.Total == 0 || d.Outgrown()
 	}
 	if report.Checkpoint != p.Checkpoints[1] {
 		p.Checkpoints = [2]machine.Checkpoint{p.Checkpoints[1], report.Checkpoint}
