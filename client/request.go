@@ -123,7 +123,7 @@ func (c *Client) explain(ctx context.Context, l *link, failure error) *Error {
 		c.drop(l, why)
 		err = new(*why)
 	}
-	err.Unknown = true
+	err.Unknown, l.second.abandoned = true, true
 	return err
 }
 
