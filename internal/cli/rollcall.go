@@ -9,6 +9,7 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/dial"
 )
 
 // Every question to all the replicas goes through poll, which decides how long each may stay silent.
@@ -125,7 +126,33 @@ func poll(ctx context.Context, config client.Config) (roster, error) {
 		return nil, err
 	}
 	defer c.Close()
-	return rollCallOf(ctx).poll(config.Replicas, func(name string) (client.Status, error) { return c.Status(ctx, name) }), nil
+	unknown := lookUp(ctx, config)
+	return rollCallOf(ctx).poll(config.Replicas, func(name string) (client.Status, error) {
+		if err := unknown[name]; err != nil {
+			return client.Status{}, err
+		}
+		return c.Status(ctx, name)
+	}), nil
+}
+
+// lookUp waits for the name servers, whose silence is not the replicas'. It returns the failures, by replica.
+func lookUp(ctx context.Context, config client.Config) map[string]error {
+	ctx, cancel := context.WithTimeout(ctx, max(config.Timeout, statusWithin))
+	defer cancel()
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	failures := map[string]error{}
+	for _, r := range config.Replicas {
+		all.Go(func() {
+			if err := dial.Learn(ctx, r.Address); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failures[r.Name] = fmt.Errorf("replica %s at %s is unreachable: %w", r.Name, r.Address, err)
+			}
+		})
+	}
+	all.Wait()
+	return failures
 }
 
 func (c *rollCall) poll(replicas []client.Replica, ask func(name string) (client.Status, error)) roster {

@@ -17,7 +17,7 @@ var layers = []string{
 	"internal/machine/crew", "internal/machine/pages", "internal/machine/entry", "internal/machine/table", "internal/machine/kept", "internal/machine",
 	"internal/rehearsal/past", "internal/rehearsal",
 	"internal/text", "internal/build", "internal/proof/cache", "sdk/sdktest", ".",
-	"internal/durable", "internal/cluster", "internal/decimal", "internal/size", "internal/socket", "internal/stall", "internal/logs",
+	"internal/durable", "internal/cluster", "internal/decimal", "internal/size", "internal/socket", "internal/stall", "internal/logs", "internal/dial",
 	"internal/replica/consensus", "internal/replica/attest", "internal/replica/tree",
 	"internal/replica/loop", "internal/replica/wire", "internal/replica/govern", "internal/replica/members", "internal/replica/order",
 	"internal/replica/recent", "internal/replica/apply", "internal/replica/upgrade", "internal/replica/state", "internal/replica",
