@@ -1,5 +1,7 @@
 package status
 
+import "slices"
+
 // Margin says how much more the cluster can take, as one serving voter sees it.
 type Margin struct {
 	// Spare is how many more voters can fail while the rest go on serving.
@@ -19,6 +21,9 @@ type Margin struct {
 	// Batch is the last that this voter has released.
 	Batch uint64 `json:"batch,omitempty"`
 }
+
+// DiskHangs reports whether this replica serves only by what the others save.
+func (s *Status) DiskHangs() bool { return s.Margin != nil && slices.Contains(s.Margin.Hung, s.Name) }
 
 // Counted is what is known of a member that counts.
 type Counted struct {
