@@ -108,6 +108,13 @@ func (d *disk) closeWitness() {
 	}
 }
 
+func (d *disk) KeepWitness() error {
+	if d.witness == nil {
+		return nil
+	}
+	return d.witness.Keep()
+}
+
 func (d *disk) NoteTime(t int64) {
 	if d.witness != nil {
 		d.witness.NoteTime(t)

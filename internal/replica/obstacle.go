@@ -89,6 +89,9 @@ func (r *voting) describe(s *status.Status) {
 	if r.uplink.narrow(r.loop.Elapsed()) {
 		s.Alarms = append(s.Alarms, narrowAlarm)
 	}
+	if r.witnessLost != nil {
+		s.Alarms = append(s.Alarms, fmt.Sprintf("its witness was deleted, and cannot be made again, so a restart would count as a power cut: %v", r.witnessLost))
+	}
 	s.Alarms = append(s.Alarms, r.memoryAlarms()...)
 	s.Role, s.Blank = status.Follower, r.raft.Standing() == consensus.Blank
 	s.MissedOverride, s.LeftWitness = r.raft.MissedOverride(), r.raft.LeftWitness()

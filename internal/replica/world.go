@@ -41,6 +41,8 @@ type Disk interface {
 	// NotedTime returns that plus the time that has elapsed since, or 0 if the machine has not stayed up.
 	NoteTime(t int64)
 	NotedTime() int64
+	// KeepWitness puts the witness back if it has been deleted, and does not block.
+	KeepWitness() error
 
 	// KeepDroppedEnd durably replaces what DroppedEnd will return at the next start.
 	KeepDroppedEnd(DroppedEnd) error

@@ -13,6 +13,8 @@ const timeAt = 64
 
 // NoteTime keeps the cluster's time for the next start. If that fails, the last note still holds.
 func (f *File) NoteTime(t int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if up, ok := uptime(); ok {
 		note := binary.BigEndian.AppendUint64(nil, uint64(t-up))
 		f.file.WriteAt(binary.BigEndian.AppendUint64(note, xxh3.HashSeed(note, f.seed)), timeAt)
@@ -22,6 +24,8 @@ func (f *File) NoteTime(t int64) {
 // NotedTime returns the time that was last noted, plus what has elapsed since.
 // It returns 0 if the note is missing, damaged, or from before the machine started.
 func (f *File) NotedTime() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	var note [16]byte
 	_, err := f.file.ReadAt(note[:], timeAt)
 	up, ok := uptime()

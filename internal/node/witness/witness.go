@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -35,9 +36,13 @@ func Path(cluster, replica string) string { return filepath.Join(Folder(), clust
 
 // File is an open witness.
 type File struct {
-	file *os.File
+	path string
 	// seed ties the checksum to this start of the operating system, in case the file outlives that.
 	seed uint64
+
+	mu     sync.Mutex
+	file   *os.File
+	latest consensus.Witness
 }
 
 // record is the file's contents.
@@ -56,16 +61,9 @@ func Open(path string) (*File, consensus.Witness, error) {
 }
 
 func open(path string, boot []byte) (_ *File, found consensus.Witness, err error) {
-	if err := makePrivate(filepath.Dir(path)); err != nil {
+	f := &File{path: path, seed: xxh3.Hash(boot)}
+	if f.file, err = openLocked(path); err != nil {
 		return nil, found, err
-	}
-	f := &File{seed: xxh3.Hash(boot)}
-	if f.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-		return nil, found, err
-	}
-	if err := syscall.Flock(int(f.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		f.Close()
-		return nil, found, fmt.Errorf("another process holds %s: %w", path, err)
 	}
 	var r record
 	if binary.Read(io.NewSectionReader(f.file, 0, int64(binary.Size(r))), binary.BigEndian, &r) == nil && r.Sum == f.sum(r.Witness) {
@@ -77,6 +75,45 @@ func open(path string, boot []byte) (_ *File, found consensus.Witness, err error
 		return nil, consensus.Witness{}, err
 	}
 	return f, found, nil
+}
+
+func openLocked(path string) (*os.File, error) {
+	if err := makePrivate(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("another process holds %s: %w", path, err)
+	}
+	return file, nil
+}
+
+// Keep makes the file again if it has been deleted or replaced. After an error, the next start will not find this witness.
+func (f *File) Keep() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	held, err := f.file.Stat()
+	if err != nil {
+		return err
+	}
+	if named, err := os.Stat(f.path); err == nil && os.SameFile(held, named) {
+		return nil
+	}
+	file, err := openLocked(f.path)
+	if err != nil {
+		return err
+	}
+	if err := f.writeTo(file); err != nil {
+		file.Close()
+		return err
+	}
+	f.file.Close()
+	f.file = file
+	return nil
 }
 
 // makePrivate makes sure of a folder in which no other user can forge a witness.
@@ -106,9 +143,20 @@ func (f *File) sum(w consensus.Witness) uint64 { return xxh3.HashSeed(encode(w),
 
 // Write replaces what the witness holds.
 func (f *File) Write(w consensus.Witness) error {
-	_, err := f.file.WriteAt(binary.BigEndian.AppendUint64(encode(w), f.sum(w)), 0)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.latest = w
+	return f.writeTo(f.file)
+}
+
+func (f *File) writeTo(file *os.File) error {
+	_, err := file.WriteAt(binary.BigEndian.AppendUint64(encode(f.latest), f.sum(f.latest)), 0)
 	return err
 }
 
 // Close leaves the witness for the next start.
-func (f *File) Close() error { return f.file.Close() }
+func (f *File) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.file.Close()
+}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -33,6 +34,27 @@ func TestAWitnessOutlivesTheProcessButNotTheBoot(t *testing.T) {
 		if found := visit(t, path, step.boot); found != step.want {
 			t.Errorf("start %d found %+v", i+1, found)
 		}
+	}
+}
+
+func TestAWitnessThatIsDeletedWhileOpenIsMadeAgain(t *testing.T) {
+	folder := filepath.Join(t.TempDir(), "memory")
+	path := filepath.Join(folder, "r1")
+	f, _, err := open(path, []byte("one"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(os.RemoveAll(folder), f.Write(sample), os.WriteFile(folder, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if f.Keep() == nil {
+		t.Error("it claims a witness, though a file is in its folder's place")
+	}
+	if err := errors.Join(os.Remove(folder), f.Keep(), f.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if found := visit(t, path, "one"); found != sample {
+		t.Errorf("the next start found %+v", found)
 	}
 }
 
