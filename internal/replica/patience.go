@@ -28,6 +28,13 @@ func (r *voting) followPatience() {
 	}
 }
 
+// noteDeafness tells consensus who does not hear this voter, which only their reports show.
+func (r *voting) noteDeafness() {
+	for member := range r.roster.Everyone() {
+		r.raft.SetDeafness(member, r.roster.DeafFor(member))
+	}
+}
+
 // excusalAlarms is the leader's word that voters have been excused for their long silence.
 func (r *voting) excusalAlarms() []string {
 	lost := r.raft.Overdue()

@@ -199,6 +199,15 @@ func (r *Roster) Reachable(voter int) bool {
 		(p.Report.RoundTrips[r.self] != 0 || r.WasHeldUp() && r.within(p.heardUsAt, SilenceTicks))
 }
 
+// DeafFor returns the ticks since a member last said that it hears this replica, or 0 if it has just done so.
+func (r *Roster) DeafFor(member int) int {
+	at := r.peers[member].heardUsAt
+	if r.within(at, SilenceTicks+r.loop.Slack()) {
+		return 0
+	}
+	return r.loop.Ticks() + 1 - at
+}
+
 // WasHeldUp reports whether this process has lately stood still for so long that the others may have given it up.
 func (r *Roster) WasHeldUp() bool { return r.within(r.heldUpAt, SilenceTicks+r.loop.Slack()) }
 
