@@ -202,7 +202,7 @@ func rulebookKnowsNoRules(files []file) (faults []string) {
 
 // clientIsLight keeps the replica, and all that it needs, out of a caller's binary.
 func clientIsLight(files []file) (faults []string) {
-	allowed := []string{"api", "internal/framed", "internal/schema", "internal/cluster", "internal/durable", "internal/text", "internal/words", "google.golang.org", "golang.org/x/sync", "golang.org/x/sys", "golang.org/x/text"}
+	allowed := []string{"api", "internal/dial", "internal/framed", "internal/schema", "internal/cluster", "internal/durable", "internal/text", "internal/words", "google.golang.org", "golang.org/x/sync", "golang.org/x/sys", "golang.org/x/text"}
 	reached := reach(files, "client")
 	for _, f := range files {
 		for _, pkg := range f.imports {
