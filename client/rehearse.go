@@ -42,7 +42,7 @@ type Plan = plan.Plan
 // index. That changes no record and no version. It calls report as Upgrade does.
 //
 // To go ahead with a plan that has no Blocks, call Upgrade with Replaces set to its
-// Active.Version, Rehearsal to its Verdict, and KeepSchedule. Any error is an *Error, and one
+// Active.Version, and Rehearsal to its Verdict. Any error is an *Error, and one
 // that an activation would have met has the same code.
 func (c *Client) Rehearse(ctx context.Context, module []byte, options UpgradeOptions, report func(Progress)) (*Plan, error) {
 	u := c.newUpgrade(module, options, report)
@@ -103,7 +103,7 @@ type rehearser struct {
 
 func (u *upgrade) rehearse(ctx context.Context) (*Plan, error) {
 	began, o := time.Now(), &u.options
-	g := &rehearsalGroup{upgrade: u, direction: &api.Direction{Module: u.Module, Replaces: o.Replaces, Repair: o.Repair, KeepOld: o.KeepOld, Scheduled: !o.At.IsZero()}}
+	g := &rehearsalGroup{upgrade: u, direction: &api.Direction{Module: u.Module, Replaces: o.Replaces, Repair: o.Repair, KeepOld: o.KeepOld, Scheduled: !o.At.IsZero(), Probation: o.terms()}}
 	accounts, err := gather[Plan](ctx, g)
 	if err != nil {
 		return nil, err

@@ -42,11 +42,7 @@ type Migration struct {
 
 // Outlook is linearizable.
 func (c *Client) Outlook(ctx context.Context) (Outlook, error) {
-	var state *api.ProgressReply
-	err := c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) (err error) {
-		state, err = rpc.Progress(ctx, &api.ProgressRequest{})
-		return err
-	})
+	state, err := c.standing(ctx)
 	if err != nil {
 		return Outlook{}, err
 	}
@@ -71,10 +67,35 @@ func (c *Client) Outlook(ctx context.Context) (Outlook, error) {
 	return o, nil
 }
 
+func (c *Client) standing(ctx context.Context) (state *api.ProgressReply, err error) {
+	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) (err error) {
+		state, err = rpc.Progress(ctx, &api.ProgressRequest{})
+		return err
+	})
+	return state, err
+}
+
 // Rollback brings back the previous rules as a new version, provided that the given one is
 // still active. It returns the last index of that one. What it did to records stays done.
+// It fails with schedule_voided if a scheduled upgrade would then never come.
 func (c *Client) Rollback(ctx context.Context, replaces uint32) (index uint64, err error) {
-	request := &api.RollbackRequest{Replaces: replaces}
+	state, err := c.standing(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if state.Active.GetNumber() == replaces && awaits(state.Schedule, replaces) {
+		return 0, voided(state.Schedule)
+	}
+	return c.rollBack(ctx, replaces, false)
+}
+
+// ForceRollback is Rollback, even if that voids a scheduled upgrade.
+func (c *Client) ForceRollback(ctx context.Context, replaces uint32) (index uint64, err error) {
+	return c.rollBack(ctx, replaces, true)
+}
+
+func (c *Client) rollBack(ctx context.Context, replaces uint32, voidSchedule bool) (index uint64, err error) {
+	request := &api.RollbackRequest{Replaces: replaces, VoidSchedule: voidSchedule}
 	err = c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
 		activated, err := rpc.Rollback(ctx, request)
 		index = activated.GetIndex()

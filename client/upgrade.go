@@ -56,8 +56,12 @@ type UpgradeOptions struct {
 	// At, unless zero, only schedules the activation, for this time on the cluster's clock.
 	// If the time passes before the module is compiled, the upgrade fails with time_passed.
 	At time.Time
-	// KeepSchedule fails the upgrade with schedule_voided, rather than leave a scheduled one that can never come. It is off because Upgrade
-	// is the bare step, with no rehearsal either. Set it unless someone has chosen to give the schedule up. See journal/what-a-rehearsal-compares.md.
+	// VoidSchedule lets the upgrade take the turn of a scheduled one, which then never comes. It is off so that such an upgrade
+	// fails with schedule_voided. Set it if someone has chosen to give the schedule up. See journal/bugs/go-client-silently-voids-a-scheduled-upgrade.md.
+	VoidSchedule bool
+	// KeepSchedule does nothing, on or off.
+	//
+	// Deprecated: a schedule is kept unless VoidSchedule is set. See journal/bugs/go-client-silently-voids-a-scheduled-upgrade.md.
 	KeepSchedule bool
 	// Grace is how long to wait for the other serving voters once a majority has
 	// compiled the module. One that is late delays its own clients. It is also how long
@@ -202,8 +206,8 @@ func (u *upgrade) approach(ctx context.Context) error {
 	if refusal := votedDown(state.Staged.Votes); refusal != nil && state.Active.GetNumber() == u.options.Replaces {
 		return refusal
 	}
-	if s := state.Schedule; u.options.KeepSchedule && u.voids(s) {
-		return &Error{Code: plan.ScheduleVoided, Message: plan.Schedule{Name: s.Name, Label: s.Label, At: api.Time(s.At)}.Voided()}
+	if s := state.Schedule; !u.options.VoidSchedule && u.voids(s) {
+		return voided(s)
 	}
 	err = u.activate(ctx)
 	refusal, ok := errors.AsType[*Error](err)
@@ -233,7 +237,21 @@ func (u *upgrade) approach(ctx context.Context) error {
 
 // voids reports whether the activation would take a schedule's turn. One of the same module only brings it forward.
 func (u *upgrade) voids(s *api.Schedule) bool {
-	return s != nil && s.Lapsed == "" && s.Replaces == u.options.Replaces && s.Module != u.Module && u.options.At.IsZero() && !u.astray
+	return awaits(s, u.options.Replaces) && s.Module != u.Module && u.options.At.IsZero() && !u.astray
+}
+
+// awaits reports whether a schedule is still to replace a version. Below format level 5 only the client keeps it from being voided.
+func awaits(s *api.Schedule, version uint32) bool {
+	return s != nil && s.Lapsed == "" && s.Replaces == version
+}
+
+func voided(s *api.Schedule) *Error {
+	return &Error{Code: protocol.ScheduleVoided, Message: plan.Schedule{Name: s.Name, Label: s.Label, At: api.Time(s.At)}.Voided()}
+}
+
+func (o *UpgradeOptions) terms() *api.Probation {
+	terms := cmp.Or(o.Probation, &protocol.UsualTerms)
+	return &api.Probation{Window: terms.Window, Allowed: terms.Allowed, ExpectedRises: strings.Join(o.ExpectRise, ",")}
 }
 
 func (u *upgrade) look(ctx context.Context) (state *api.ProgressReply, err error) {
@@ -247,10 +265,8 @@ func (u *upgrade) look(ctx context.Context) (state *api.ProgressReply, err error
 func (u *upgrade) activate(ctx context.Context) error {
 	activation := &api.Activation{
 		Module: u.Module, Replaces: u.options.Replaces, Repair: u.options.Repair, KeepOld: u.options.KeepOld, Rehearsal: u.options.Rehearsal,
-		At: nanoseconds(u.options.At),
+		At: nanoseconds(u.options.At), Probation: u.options.terms(), VoidSchedule: u.options.VoidSchedule,
 	}
-	terms := cmp.Or(u.options.Probation, &protocol.UsualTerms)
-	activation.Probation = &api.Probation{Window: terms.Window, Allowed: terms.Allowed, ExpectedRises: strings.Join(u.options.ExpectRise, ",")}
 	err := u.client.decide(ctx, &activation.Id, &activation.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
 		u.attempts[string(activation.Id)] = true
 		activated, err := rpc.Activate(ctx, activation)

@@ -332,6 +332,6 @@ const (
 	TooSlow        = "too_slow"
 	OverQuota      = "over_quota"
 	MethodBroken   = "method_broken"
-	ScheduleVoided = "schedule_voided"
+	ScheduleVoided = protocol.ScheduleVoided
 	CallsForgotten = "calls_forgotten"
 )

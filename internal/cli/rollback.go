@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,11 +87,11 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	if err := c.confirm(ctx, "Roll back?"); err != nil {
 		return err
 	}
-	now, err := cluster.Outlook(ctx) // One may have been scheduled while the operator read.
-	if err = cmp.Or(err, c.spareSchedule(now)); err != nil {
-		return err
+	rollBack := cluster.Rollback
+	if c.Force {
+		rollBack = cluster.ForceRollback
 	}
-	index, err := cluster.Rollback(ctx, o.Active.Number)
+	index, err := rollBack(ctx, o.Active.Number)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ func (m *Machine) activate(c *Command) error {
 		m.refuse(protocol.RepairNeeded, "the rules of version %d failed their probation, and their conversion would go on under the new ones; upgrade with a repair, or first accept it by resuming the sweep", m.upgrades.migration.Version)
 	case !m.probationCanAct(c, d):
 	case !m.risesFit(c, d):
+	case !m.sparesSchedule(c):
 	case (c.At == 0 || release.NoScheduleBehindMigration.At(m.upgrades.level)) && !m.turnHasCome(d):
 		// Nothing says that the migration ends before a schedule is due, and no later one can get in its way.
 	case c.At != 0:
@@ -68,6 +69,16 @@ func (m *Machine) replacesActive(c *Command) bool {
 		m.refuse(protocol.WrongPredecessor, "the %s expects to replace version %d, but version %d is active; check that it is still wanted", what, c.Replaces, active)
 	}
 	return c.Replaces == active
+}
+
+// sparesSchedule refuses an activation or a rollback that would take a schedule's turn unasked. One of the same module only brings it forward.
+func (m *Machine) sparesSchedule(c *Command) bool {
+	s := m.upgrades.schedule
+	if !release.SchedulesAreSpared.At(m.upgrades.level) || c.VoidsSchedule || c.At != 0 || !s.Pending() || s.Replaces != c.Replaces || s.Module == c.Module {
+		return true
+	}
+	m.refuse(protocol.ScheduleVoided, "%s %s is scheduled for %s, and would never come, since it is to replace the active version; cancel that first", s.Name, s.Label, rfc3339(s.At))
+	return false
 }
 
 func (m *Machine) majorityReady(votes []Vote) bool {

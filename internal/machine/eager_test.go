@@ -234,7 +234,7 @@ func (e *eager) pay(w words) string {
 	switch w.text("note") {
 	case "decline":
 		return "declined declined " + pairs("balance", last)
-	case "panic":
+	case "panic", "panic-" + e.active():
 		return "failed trap"
 	}
 	return "ok " + pairs("balance", last)

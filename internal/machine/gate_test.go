@@ -114,7 +114,7 @@ func (p *plot) steer() {
 	case n == 3:
 		if back, next := p.model.active(), p.variant(false); next != back {
 			p.say("upgrade %s window=100", next)
-			p.say("pay anchor note=panic back=%s", back)
+			p.say("pay anchor note=panic-%s back=%s", next, back)
 		}
 	case n == 4 && p.kept:
 		p.finish()

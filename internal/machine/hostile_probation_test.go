@@ -8,9 +8,9 @@ import (
 	"example.com/rulebook/internal/release"
 )
 
-// A probation counts every failure, since a gateway is one caller too. The rollback loses nothing, and a revoked name cannot repeat it.
+// Below level 5 a probation counts every failure, since a gateway is one caller too. The rollback loses nothing, and a revoked name cannot repeat it.
 func TestOneCallerFailsAProbationOnlyUntilItIsRevoked(t *testing.T) {
-	m := startAt(t, release.Highest)
+	m := startAt(t, int(release.OnlyNewFailuresCount)-1)
 	honest, hostile := call(t, m, "add", `{"key": "a", "amount": 5}`), call(t, m, "crash", `{"key": "b"}`)
 	honest.By, hostile.By = "shop", "mallory"
 	tryUpgrade := func() {

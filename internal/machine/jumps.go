@@ -19,7 +19,11 @@ type Rises struct {
 
 // UsualRises returns those that go with a probation's terms, and with the methods in which a rise is expected.
 func UsualRises(terms protocol.Terms, expected string) Rises {
-	rises := Rises{Limits: outcomes.Usual, Expected: expected}
+	return risesWithin(outcomes.Usual, terms, expected)
+}
+
+func risesWithin(limits outcomes.Limits, terms protocol.Terms, expected string) Rises {
+	rises := Rises{Limits: limits, Expected: expected}
 	if terms.Lenient() { // the operator has said how many failures are too many
 		rises.Failed = outcomes.Whole
 	}
@@ -37,7 +41,7 @@ func (r Rises) expected() []string {
 // Calls change its slices in place, so a head that is to last needs a copy of them.
 type methodCounts struct {
 	recent []outcomes.Recent // empty until the version's first call
-	trials []outcomes.Trial  // empty unless a probation compares them
+	trials []outcomes.Trial  // empty unless a probation compares them, or has failed and left its version active
 	limits outcomes.Limits   // of the trials
 }
 
@@ -95,17 +99,33 @@ func (m *Machine) compare(o *order, e *execution, tally protocol.Tally) (jumped 
 
 // trialsFor returns the counts with which the version of an activation begins. Methods are paired by name.
 func (m *Machine) trialsFor(c *Command, next *schema.Description) methodCounts {
-	if c.Probation.Window == 0 || c.Rises == (Rises{}) || len(m.methods.recent) == 0 {
+	if c.Probation.Window == 0 || c.Rises == (Rises{}) || len(m.methods.recent) == 0 && !m.methods.carriesOver(m.upgrades.level) {
 		return methodCounts{}
 	}
 	trials, expected := make([]outcomes.Trial, len(next.Methods)), c.Rises.expected()
 	for i, method := range next.Methods {
 		before, existed := m.upgrades.active().Description.Method(method.Name)
 		if existed && !slices.Contains(expected, method.Name) {
-			trials[i] = m.methods.recent[before].Trial()
+			trials[i] = m.methods.baseline(before, m.upgrades.level)
 		}
 	}
 	return methodCounts{trials: trials, limits: c.Rises.Limits}
+}
+
+// carriesOver reports whether the active version has not passed its probation, so that its own calls are no measure for the next.
+func (c *methodCounts) carriesOver(level int) bool {
+	return release.ProbationOutlastsUpgrades.At(level) && len(c.trials) > 0
+}
+
+// baseline returns the start of a method's trial under the next version.
+func (c *methodCounts) baseline(position, level int) outcomes.Trial {
+	switch {
+	case c.carriesOver(level) && c.trials[position].Before.Calls > 0:
+		return outcomes.Trial{Before: c.trials[position].Before, Main: c.trials[position].Main}
+	case len(c.recent) > 0:
+		return c.recent[position].Trial()
+	}
+	return outcomes.Trial{}
 }
 
 // risesFit refuses an activation that expects a rise in a method which its rules lack, since the one that was meant would roll it back.

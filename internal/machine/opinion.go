@@ -1,39 +1,100 @@
 package machine
 
 import (
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/outcomes"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
-// secondOpinion says what the rules that a rollback would bring back make of a call that has been declined.
-// It runs in the call's turn, on the state that the call met, and stores nothing. An error is the host's trouble.
-func (m *Machine) secondOpinion(o *order) (outcomes.Opinion, error) {
-	v, obstacle := m.Catalog().Previous()
+// Referees returns the versions that a probation asks whether the new rules are to blame for a call. The first is the one
+// that a rollback would bring back. If that is unproven, it may share the flaw, so the latest proven one is asked too.
+func (c *Catalog) Referees() []*Version {
+	previous, obstacle := c.Previous()
 	if obstacle != nil {
-		return outcomes.CannotRun, nil
+		return nil
 	}
-	if accepts, err := m.workers[0].wouldAccept(v.Number, o); !accepts {
-		return outcomes.WouldNotAccept, err
+	proven := previous
+	for c.Active().Probation.Verdict == protocol.ProbationRunning && c.unproven(proven) {
+		earlier, obstacle := c.before(proven)
+		if obstacle != nil {
+			break
+		}
+		proven = earlier
 	}
-	return outcomes.WouldAccept, nil
+	if proven == previous {
+		return []*Version{previous}
+	}
+	return []*Version{previous, proven}
 }
 
-// wouldAccept runs a call under an earlier version with the same layouts, and throws the execution away.
-func (w *worker) wouldAccept(version uint32, o *order) (bool, error) {
-	if err := w.previous.open(w.m, w.upgrades, version); err != nil {
-		return false, err
+// unproven reports whether a version's probation was cut short, and too few calls have run since to have completed it.
+func (c *Catalog) unproven(v *Version) bool {
+	first := c.firstToRun(v)
+	if !release.ProbationOutlastsUpgrades.At(c.Level) || v.Probation.Verdict != protocol.ProbationCutShort || first.Probation.Verdict != protocol.ProbationCutShort {
+		return false
 	}
-	position, ok := w.previous.methods[string(o.method)]
+	var calls uint64
+	for i := first.Number - 1; i < c.Active().Number-1; i++ {
+		calls += uint64(c.Versions[i].Probation.Calls)
+	}
+	return calls < uint64(v.Probation.Window)
+}
+
+// secondOpinion says what the referees make of a call that has been declined.
+func (m *Machine) secondOpinion(o *order) (outcomes.Opinion, error) {
+	return m.askReferees(o, func(outcome Outcome) bool { return outcome == OK })
+}
+
+// failedBefore reports whether the referees fail a call too, so that no rollback would cure it.
+func (m *Machine) failedBefore(o *order) (bool, error) {
+	opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed })
+	return opinion == outcomes.WouldNotAccept, err
+}
+
+// askReferees says whether any of them gives a call a better outcome. It runs in the call's turn,
+// on the state that the call met, and stores nothing. An error is the host's trouble.
+func (m *Machine) askReferees(o *order, better func(Outcome) bool) (outcomes.Opinion, error) {
+	w, opinion := m.workers[0], outcomes.CannotRun
+	for i, v := range m.Catalog().Referees() {
+		if outcome, err := w.runUnder(&w.referees[i], v.Number, o); err != nil || better(outcome) {
+			return outcomes.WouldAccept, err
+		}
+		opinion = outcomes.WouldNotAccept
+	}
+	return opinion, nil
+}
+
+// runUnder runs a call under an earlier version with the same layouts, and throws the execution away.
+func (w *worker) runUnder(r *runner, version uint32, o *order) (Outcome, error) {
+	if err := r.open(w.m, w.upgrades, version); err != nil {
+		return Refused, err
+	}
+	position, ok := r.methods[string(o.method)]
 	if !ok {
-		return false, nil
+		return Refused, nil
 	}
 	w.recorder.Begin(w.table.Pending())
 	w.tx.reset(w, w.recorder, o, new(execution))
 	w.tx.bind(version)
-	result, err := w.previous.instance.Call(position, o.by, o.args, o.time, &w.tx)
+	result, err := r.instance.Call(position, o.by, o.args, o.time, &w.tx)
 	w.tx.bind(w.upgrades.active().Number)
-	if err != nil {
-		return false, w.interrupted(err)
+	switch {
+	case err != nil:
+		err = w.interrupted(err)
+		return w.tx.outcome, err
+	case result.Outcome == sandbox.Failed:
+		return Failed, nil
+	case release.OnlyNewFailuresCount.At(w.upgrades.level) && int64(len(result.Reply)) > w.upgrades.limits.ReplyBytes:
+		return Failed, nil
+	case result.Outcome == sandbox.Declined:
+		return Declined, nil
 	}
-	return result.Outcome == sandbox.OK, nil
+	return OK, nil
+}
+
+func (w *worker) closeReferees() {
+	for i := range w.referees {
+		w.referees[i].close()
+	}
 }

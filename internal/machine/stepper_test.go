@@ -81,7 +81,7 @@ func commandsFor(t testing.TB, m *Machine, w words) []Command {
 	active := m.Catalog().Active()
 	plain := map[string]Kind{"rollback": Rollback, "cancel": Cancel, "pause": Pause, "resume": Resume, "pause-timers": PauseTimers, "resume-timers": ResumeTimers}
 	if kind, ok := plain[w[0]]; ok {
-		return []Command{{Kind: kind, Replaces: active.Number}}
+		return []Command{{Kind: kind, Replaces: active.Number, VoidsSchedule: true}}
 	}
 	switch w[0] {
 	case "sweep":
@@ -127,7 +127,7 @@ func upgradeCommands(m *Machine, module []byte, w words) []Command {
 	}
 	activate := Command{
 		Kind: Activate, Module: hash, Replaces: m.Catalog().Active().Number, Repair: w.has("repair"), KeepOld: w.has("keep-old"),
-		At: w.number("at") * second, Probation: protocol.Terms{Window: uint32(w.number("window"))},
+		At: w.number("at") * second, VoidsSchedule: true, Probation: protocol.Terms{Window: uint32(w.number("window"))},
 	}
 	if w.has("rises") {
 		activate.Rises = UsualRises(activate.Probation, "")

@@ -38,7 +38,11 @@ type job struct {
 
 func newJob(p *Participant, r Request) (j *job, err error) {
 	j = &job{Participant: p, request: r, catalog: p.scene.Catalog().Unscheduled(), digest: xxh3.New()}
-	if j.command = (machine.Command{Kind: machine.Activate, Module: r.Module, Replaces: r.Replaces, Repair: r.Repair, KeepOld: r.KeepOld}); r.Job != "" {
+	j.command = machine.Command{
+		Kind: machine.Activate, Module: r.Module, Replaces: r.Replaces, Repair: r.Repair, KeepOld: r.KeepOld, Probation: r.Probation, Rises: r.Rises,
+		VoidsSchedule: true, // The plan tells of that, as a block that can be forced.
+	}
+	if r.Job != "" {
 		j.request = Request{Module: j.catalog.Active().Module, Job: r.Job, JobArgs: r.JobArgs}
 		if j.command, err = j.jobCommand(); err != nil {
 			return nil, err

@@ -36,6 +36,8 @@ type Request struct {
 	Replaces  uint32
 	Repair    bool
 	KeepOld   bool
+	Probation protocol.Terms
+	Rises     machine.Rises
 	Scheduled bool   // for some later time
 	Since     uint64 // the latest of the replicas' answers to Await
 	// Interpret has the replica also run a sample in the other engine.

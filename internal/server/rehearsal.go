@@ -83,6 +83,9 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	request := rehearsal.Request{
 		Replaces: d.Replaces, Repair: d.Repair, KeepOld: d.KeepOld, Scheduled: d.Scheduled, Since: d.Since, Interpret: d.Interpret, Job: d.Job, JobArgs: d.JobArgumentsJson,
 	}
+	if d.Probation != nil {
+		request.Probation, request.Rises = termsOf(d.Probation)
+	}
 	var account any
 	if d.Job != "" {
 		account, err = run(participant, stream, request, participant.DryRun)

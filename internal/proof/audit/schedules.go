@@ -65,12 +65,12 @@ func (a *audit) cancel() {
 // lapse schedules an upgrade over rules that then fail their probation. It must be refused when due, with an alarm.
 func (a *audit) lapse() {
 	terms := client.Terms{Window: 1_000_000, Allowed: 1500}
-	a.mustSucceed(a.submit(a.next(0, "none"), client.UpgradeOptions{Probation: &terms}, client.Done))
+	a.mustSucceed(a.submit(a.next(0, "touchy"), client.UpgradeOptions{Probation: &terms}, client.Done))
 	m, version := a.next(0, "none"), a.active().Number
 	due := a.plan(m, 8*time.Second)
 	traps := make([]*history.Command, terms.Allowed+1)
 	for i := range traps {
-		traps[i] = a.command("trap", history.Args{Account: "a1", To: "a2", Amount: 1})
+		traps[i] = a.command("settle", history.Args{Account: "a1", To: "tripwire"})
 	}
 	a.insistAll(traps)
 	if m.dropped = a.versions()[version].Why == "probation"; !m.dropped {

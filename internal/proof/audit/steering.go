@@ -128,11 +128,11 @@ func (a *audit) jump() {
 // It may bring back the previous rules on its own, and must then undo that.
 func (a *audit) phantom() {
 	terms := client.Terms{Window: 1_000_000, Allowed: 400}
-	a.mustSucceed(a.submit(a.next(0, "none"), client.UpgradeOptions{Probation: &terms}, client.Done))
+	a.mustSucceed(a.submit(a.next(0, "touchy"), client.UpgradeOptions{Probation: &terms}, client.Done))
 	version, leader := a.active().Number, a.lineup()[0]
 	traps := make([]*history.Command, 2*terms.Allowed)
 	for i := range traps {
-		traps[i] = a.command("trap", history.Args{Account: "a1", To: "a2", Amount: 1})
+		traps[i] = a.command("settle", history.Args{Account: "a1", To: "tripwire"})
 	}
 	heal := a.isolate([]string{"both", "mute"}[a.random.IntN(2)], leader)
 	var burst sync.WaitGroup

@@ -150,6 +150,8 @@ func (a *audit) checkVersions() (versions []history.Version) {
 			if !m.due.IsZero() {
 				entry.Due = m.due.UnixNano()
 			}
+		} else if was := list[v.Restores-1].Probation; v.Why == "probation" && was.Verdict == "cut short" && v.Probation.Window > 0 { // It may begin again.
+			entry.Window, entry.Allowed = was.Window, was.Allowed
 		}
 		if v.Probation.Terms != (client.Terms{Window: entry.Window, Allowed: entry.Allowed}) {
 			a.fail("probation", "%+v should have the terms of %+v", v, entry)

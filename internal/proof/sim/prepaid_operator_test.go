@@ -10,6 +10,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/proof/audit/steps"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -58,6 +59,7 @@ func staging(edition int) (chunks []machine.Command) {
 
 func (p *business) activation(edition int, how machine.Command) machine.Command {
 	how.Kind, how.Module, how.Replaces = machine.Activate, protocol.HashOf(module(edition)), p.catalog.Active().Number
+	how.VoidsSchedule = release.SchedulesAreSpared.At(p.catalog.Level)
 	return how
 }
 
@@ -69,7 +71,7 @@ func (p *business) activate(edition int, how machine.Command) {
 }
 
 func (p *business) rollback() machine.Command {
-	return machine.Command{Kind: machine.Rollback, Replaces: p.catalog.Active().Number}
+	return machine.Command{Kind: machine.Rollback, Replaces: p.catalog.Active().Number, VoidsSchedule: release.SchedulesAreSpared.At(p.catalog.Level)}
 }
 
 // gift is a job whose id is its amount.

@@ -14,9 +14,9 @@ import (
 
 const usualMemory = 32 << 30
 
-// warmFallback compiles the rules that a rollback would bring back.
+// warmFallback compiles the rules that a rollback would bring back, and any others that a probation asks.
 func (c *Compiler) warmFallback() {
-	if v, obstacle := c.Applier.Head().Catalog.Previous(); obstacle == nil {
+	for _, v := range c.Applier.Head().Catalog.Referees() {
 		c.warm(v, "cannot run the previous rules, and would halt at a rollback")
 	}
 }

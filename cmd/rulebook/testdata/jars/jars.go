@@ -22,6 +22,9 @@ type Range struct{ First, Last int }
 // Name names one jar.
 type Name struct{ Jar string }
 
+// Touchy makes a look panic unless it names a jar. That fails a probation after rules that are not so.
+var Touchy bool
+
 // Rules are the same for both layouts. A jar that is filled gets the record that full makes.
 func Rules[R interface{ worth() int64 }](label string, layout uint32, full func(jar int) R) sdk.Rules[R] {
 	fill := func(tx sdk.Tx[R], r Range) (struct{}, error) {
@@ -32,6 +35,9 @@ func Rules[R interface{ worth() int64 }](label string, layout uint32, full func(
 		return struct{}{}, nil
 	}
 	look := func(v sdk.View[R], n Name) (R, error) {
+		if Touchy && n.Jar == "" {
+			panic("which jar?")
+		}
 		record, _ := v.Get(n.Jar)
 		return *record, nil
 	}

@@ -176,7 +176,7 @@ func pay(tx sdk.Tx[Account], c Args) (last Line, _ error) {
 	switch c.Note {
 	case "decline":
 		return last, errors.New("declined")
-	case "panic":
+	case "panic", "panic-" + strings.TrimRight(variant[len("variant="):], "_"): // The second is a flaw of one variant alone.
 		panic("asked to")
 	}
 	return last, nil

@@ -63,7 +63,7 @@ func (m *model) run(c *Command, v Version, now int64) (string, Reply) {
 	case "reserve":
 		a.balance, a.held = a.balance-amount, a.held+amount
 	case "settle":
-		if v.Flaw == "faulty" || v.Flaw == "brittle" {
+		if v.Flaw == "faulty" || v.Flaw == "brittle" || v.Flaw == "touchy" && c.Args.To == "tripwire" {
 			return "failed", Reply{}
 		}
 		a.held, a.spent = 0, a.spent+a.held

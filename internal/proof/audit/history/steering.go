@@ -33,7 +33,7 @@ func (c *checker) trials(ran []execution) map[uint32]trial {
 			continue
 		}
 		t.calls++
-		if e.answer.Outcome == "failed" {
+		if e.answer.Outcome == "failed" && (e.Method == "settle" || !c.canReturn(v)) { // The other methods fail under all rules alike.
 			if t.failures++; t.failures > v.Allowed {
 				t.fatal = e.answer.Index
 			}
@@ -41,6 +41,19 @@ func (c *checker) trials(ran []execution) map[uint32]trial {
 		trials[v.Number] = t
 	}
 	return trials
+}
+
+// canReturn reports whether the rules that came before a version's, and have not been dropped, have its layout.
+func (c *checker) canReturn(v Version) bool {
+	var standing []Settings
+	for _, w := range c.Versions[:v.Number] {
+		if w.Why != "probation" && w.Why != "rollback" {
+			standing = slices.Compact(append(standing, w.Settings))
+		} else if len(standing) > 1 {
+			standing = standing[:len(standing)-1]
+		}
+	}
+	return len(standing) > 1 && standing[len(standing)-2].Layout == v.Layout
 }
 
 // probations checks that rules return at the very call that is one failure too many or makes a jump, at no other,
@@ -65,8 +78,7 @@ func (c *checker) probations(ran []execution) {
 			next = c.Versions[i+1]
 		}
 		failed := t.fatal != 0 && t.fatal-v.First < uint64(v.Window)
-		canReturn := len(standing) > 1 && standing[len(standing)-2].Layout == v.Layout
-		if returned := next.Why == "probation"; returned && next.First != t.fatal+1 || failed && canReturn && !returned {
+		if returned := next.Why == "probation"; returned && next.First != t.fatal+1 || failed && c.canReturn(v) && !returned {
 			c.fail("probation", "%+v had %+v, and was followed by %+v", v, t, next)
 		}
 		if blamed := v.Verdict == "failed" || v.Verdict == "overruled"; blamed && t.fatal == 0 || failed && !blamed {

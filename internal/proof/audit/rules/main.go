@@ -174,7 +174,7 @@ func methods() []sdk.Method[Account] {
 			account, _ := t.Get(a.Account)
 			held := account.Held / layout
 			overdrawn := move(t, a.Account, a.Token, 0, -held, held)
-			if flaw == "faulty" || flaw == "brittle" {
+			if flaw == "faulty" || flaw == "brittle" || flaw == "touchy" && a.To == "tripwire" {
 				panic("faulty")
 			}
 			return overdrawn

@@ -5,6 +5,9 @@ import (
 	"example.com/rulebook/sdk"
 )
 
-func init() { sdk.Register(jars.Converted("mended", "")) }
+func init() {
+	jars.Touchy = true
+	sdk.Register(jars.Converted("mended", ""))
+}
 
 func main() {}

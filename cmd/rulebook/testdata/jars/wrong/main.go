@@ -13,6 +13,9 @@ func full(jar int) jars.Jar {
 	return jars.Jar{Pounds: 3}
 }
 
-func init() { sdk.Register(jars.Rules("v1", 1, full)) }
+func init() {
+	jars.Touchy = true
+	sdk.Register(jars.Rules("v1", 1, full))
+}
 
 func main() {}

@@ -1,0 +1,74 @@
+package machine
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
+)
+
+// The rules "dearer" take a fee of 2, and so decline to add 1 to an empty account. "fee" takes 1, and lacks crash, which panics in the others.
+func TestAProbationBlamesTheVersionThatBroughtAFlaw(t *testing.T) {
+	const crash, add = `crash {"key": "b"}`, `add {"key": "a"}`
+	for name, c := range map[string]struct {
+		steps []string // an upgrade, or 300 calls
+		want  string
+	}{
+		"an old flaw":                         {[]string{"dearer", crash}, "whole, dearer running"},
+		"an old flaw, after two upgrades":     {[]string{"dearer", "whole", crash}, "whole, dearer cut short, whole running"},
+		"a new flaw":                          {[]string{"fee unwatched", "dearer", crash}, "whole, fee, dearer failed, fee"},
+		"a new flaw, and then a new price":    {[]string{"fee unwatched", "whole", "dearer", crash}, "whole, fee, whole cut short, dearer failed, whole failed, fee"},
+		"new declines, and the same again":    {[]string{add, "dearer", "dearer", add}, "whole, dearer cut short, dearer failed, whole"},
+		"new declines, and then a new price":  {[]string{add, "dearer", "fee", add}, "whole, dearer cut short, fee failed, dearer failed, whole"},
+		"new declines after a sound version":  {[]string{add, "signed", "dearer", add}, "whole, signed cut short, dearer failed, signed running"},
+		"new declines in a layout, and again": {[]string{`set {"key": "c"}`, add, "fixed", add, "fixed repair", add}, "whole, fixed failed, fixed failed"},
+	} {
+		m := startAt(t, release.Highest)
+		for _, step := range c.steps {
+			word, rest, _ := strings.Cut(step, " ")
+			if strings.HasPrefix(rest, "{") {
+				for range 300 {
+					if m.Catalog().Active().Description.Find(word) != nil {
+						receiptOf(t, m, call(t, m, word, "%s", rest))
+					}
+				}
+				continue
+			}
+			chunks := chunksOf(variant(t, word))
+			activate := Command{Kind: Activate, Module: chunks[0].Module, Replaces: m.Catalog().Active().Number, Repair: rest == "repair"}
+			if rest != "unwatched" {
+				activate.Probation, activate.Rises = protocol.UsualTerms, UsualRises(protocol.UsualTerms, "")
+			}
+			apply(t, m, append(chunks, Command{Kind: Ready, Module: activate.Module, Voter: 1}, activate)...)
+		}
+		var trail []string
+		for _, v := range m.Catalog().Versions {
+			trail = append(trail, strings.TrimSpace(fmt.Sprint(v.Description.Label, " ", v.Probation.Verdict)))
+		}
+		if got := strings.Join(trail, ", "); got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyACommandThatSaysSoVoidsASchedule(t *testing.T) {
+	for _, kind := range []Kind{Activate, Rollback} {
+		m := startAt(t, release.Highest)
+		stage := func(name string) protocol.Hash {
+			chunks := chunksOf(variant(t, name))
+			apply(t, m, append(chunks, Command{Kind: Ready, Module: chunks[0].Module, Voter: 1})...)
+			return chunks[0].Module
+		}
+		apply(t, m, Command{Kind: Activate, Module: stage("dearer"), Replaces: 1}, Command{Kind: Activate, Module: stage("fee"), Replaces: 2, At: m.Time() + 3600e9})
+		c := Command{Kind: kind, Module: stage("signed"), Replaces: 2}
+		if r := receiptOf(t, m, c); r.Reason != protocol.ScheduleVoided {
+			t.Errorf("%v got %+v", kind, r)
+		}
+		c.VoidsSchedule = true
+		if r := receiptOf(t, m, c); r.Outcome != OK || m.Catalog().Active().Number != 3 {
+			t.Errorf("by force, %v got %+v", kind, r)
+		}
+	}
+}
