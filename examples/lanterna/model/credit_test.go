@@ -14,10 +14,12 @@ func cc(kind string, session uint64, number uint32, services ...ServiceUse) *Cre
 	return args
 }
 
-func texts(used, want int64) ServiceUse          { return ServiceUse{1, "sms", used, want, 0} }
-func one(id uint64, used, want int64) ServiceUse { return ServiceUse{1, "sms", used, want, 1<<32 + id} }
-func list(used, want int64) ServiceUse           { return ServiceUse{1, "sms", used, want, 1 << 33} }
-func octets(used, want int64) ServiceUse         { return ServiceUse{2, "data", used, want, 0} }
+func texts(used, want int64) ServiceUse { return ServiceUse{1, "sms", used, want, 0, nil} }
+func one(id uint64, used, want int64) ServiceUse {
+	return ServiceUse{1, "sms", used, want, 1<<32 + id, nil}
+}
+func list(used, want int64) ServiceUse   { return ServiceUse{1, "sms", used, want, 1 << 33, nil} }
+func octets(used, want int64) ServiceUse { return ServiceUse{2, "data", used, want, 0, nil} }
 
 // cover is a reservation that was made at noon, at v1's rate for texts.
 func cover(session uint64, number uint32, bought int64) Reservation {
@@ -56,8 +58,8 @@ func TestCreditControlChecksComeInOrder(t *testing.T) {
 	fax := ServiceUse{Service: "fax", Used: -1}
 	tooMany := slices.Repeat([]ServiceUse{fax}, 205)
 	s.declines(&CreditControlArgs{Account: "c"}, "unknown_account")
-	s.declines(&CreditControlArgs{"a", "", 1, 0, "moon", tooMany, 0, 0, nil}, "unknown_kind")
-	s.declines(&CreditControlArgs{"a", "update", 1, 0, "moon", tooMany, 0, 0, nil}, "unknown_zone")
+	s.declines(&CreditControlArgs{"a", "", 1, 0, "moon", tooMany, 0, 0, nil, ""}, "unknown_kind")
+	s.declines(&CreditControlArgs{"a", "update", 1, 0, "moon", tooMany, 0, 0, nil, ""}, "unknown_zone")
 	s.declines(cc("update", 1, 0, tooMany...), "bad_services")
 	s.declines(cc("event", 1, 0), "bad_services")
 	s.declines(cc("initial", 1, 0, tooMany[1:]...), "unknown_service")
@@ -338,7 +340,7 @@ func TestOnlyASilentSessionMakesWay(t *testing.T) {
 		s := newStory(t)
 		s.do(&TopupArgs{"a", 1e6}, &ProvisionArgs{Count: 1, PooledEvery: 1})
 		request := func(kind string, id uint64, services ...ServiceUse) *CreditControlArgs {
-			return &CreditControlArgs{name, kind, id, 0, "", services, 0, 300, nil}
+			return &CreditControlArgs{name, kind, id, 0, "", services, 0, 300, nil, ""}
 		}
 		s.do(request("initial", 0, octets(0, 1), texts(0, 1)))
 		for id := uint64(1); id < limit-1; id++ {

@@ -22,10 +22,13 @@ import (
 
 // Ledger holds every account and the active version. Read-only commands and comparisons may run
 // concurrently, and so may commands that share no account and open none, except by provision within
-// the numbers given to NewFor. Anything else needs the ledger to itself.
+// the numbers given to NewFor. From v6 they must share no IMSI either: provision may draw one twice,
+// and swap_sim changes the account that it takes one back from. Anything else needs the ledger to itself.
 type Ledger struct {
 	// Publish, if it is set, is told of every step and event. Calls for different keys may be concurrent.
 	Publish func(Line)
+	// Caller is the name of the caller whose commands Apply runs. Equal does not compare it.
+	Caller string
 
 	version   Version
 	activated [4]activation // of each layout
@@ -49,6 +52,7 @@ type activation struct {
 // New returns an empty ledger on v1.
 func New() *Ledger {
 	l := &Ledger{version: Version{Number: 1}, opened: map[string]*account{}, pages: map[uint64]*page{}}
+	l.sims = sims{byIMSI: map[string]sim{}, seeded: map[uint64]uint64{}, forget: map[string]int64{}}
 	l.nextDue.Store(never)
 	return l
 }
@@ -75,9 +79,6 @@ func (l *Ledger) Len() int { return int(l.size.Load()) }
 // Activate switches to v, as if every record were converted at that instant. It changes nothing
 // and returns an error unless v has the active layout or the next. It runs no timer, so Advance first to the last instant of the old version.
 func (l *Ledger) Activate(v Version, at time.Time) error {
-	if l.version.HasSteps() && !v.HasSteps() {
-		return fmt.Errorf("%v cannot follow %v: the model does not know timers that wait for a version", v, l.version)
-	}
 	switch v.Layout() {
 	case l.version.Layout():
 	case l.version.Layout() + 1:
@@ -119,10 +120,10 @@ func (l *Ledger) everyPage(yield func(index uint64, p *page) bool) {
 // Clone returns a ledger that goes its own way from here.
 func (l *Ledger) Clone() *Ledger {
 	c := New()
-	c.version, c.activated = l.version, l.activated
+	c.Caller, c.version, c.activated = l.Caller, l.version, l.activated
 	c.size.Store(l.size.Load())
 	c.nextDue.Store(l.nextDue.Load())
-	c.sims.byIMSI = maps.Clone(l.sims.byIMSI)
+	l.sims.copyTo(&c.sims)
 	for name, a := range l.opened {
 		c.opened[name] = new(*a)
 	}
@@ -136,7 +137,7 @@ func (l *Ledger) Clone() *Ledger {
 // Equal reports whether two ledgers have the same version and the same accounts, and so will
 // answer alike for ever.
 func (l *Ledger) Equal(other *Ledger) bool {
-	if l.version != other.version || l.Len() != other.Len() || !maps.Equal(l.sims.byIMSI, other.sims.byIMSI) {
+	if l.version != other.version || l.Len() != other.Len() || !l.sims.equal(&other.sims) {
 		return false
 	}
 	for name := range l.Names() {

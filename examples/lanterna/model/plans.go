@@ -8,8 +8,9 @@ const (
 )
 
 // storeActive stores an account. From v6 on, it first notes activity that took x millionths from it.
+// So does v5, if dormant is set.
 func (c *command) storeActive(name string, a *account, x int64) {
-	if c.version.HasSteps() {
+	if c.version.HasSteps() || a.dormant != 0 {
 		a.dormant = midnight(c.now + year)
 		if left := down(a.balance); left < lowBalance && left+x >= lowBalance {
 			c.emit(name, "low_balance", Notice{Amount: x, Balance: left})

@@ -82,3 +82,26 @@ func TestTextsAndOctetsMayShareAName(t *testing.T) {
 	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0), cc("update", 1, 2, texts(0, 5)))
 	s.ok(cc("update", 1, 1, sameName, sameName), granted(0, 1e6, Grant{Units: 1000}, ambiguous))
 }
+
+func TestAReportIsRecountedInTheUnitOfItsGrant(t *testing.T) {
+	report := func(number uint32, others ...OtherUse) *CreditControlArgs {
+		return cc("update", 1, number, ServiceUse{Group: 1, Service: "data", Used: 1000, Part: 1 << 32, Others: others})
+	}
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 1e6}, abroad(cc("initial", 1, 0, texts(0, 3))))
+	text := OtherUse{"sms", 1}
+	s.ok(report(1, OtherUse{"fax", 1}, OtherUse{"sms", -1}, text), granted(10, 999_990, Grant{}))
+	s.ok(report(2, OtherUse{"voice", 9}, text), granted(250_000, 749_990, Grant{Recounted: true}))
+	s.ok(report(2, text), granted(0, 749_990, Grant{Recounted: true}))
+	last := cc("update", 1, 3, ServiceUse{Group: 1, Service: "data", Want: 1500, Others: []OtherUse{text}})
+	s.ok(last, granted(250_000, 499_990, Grant{Units: 1500, Recounted: true}))
+	s.same(len(s.account("a").Reservations), 1)
+}
+
+func TestASumMayNotHideAServicesGrant(t *testing.T) {
+	s := newStory(t)
+	sum := ServiceUse{Group: 1, Service: "sms", Used: 1, Part: 1}
+	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0, one(7, 0, 1)), cc("initial", 2, 0, texts(0, 1)))
+	s.declines(cc("update", 1, 1, sum), "bad_services")
+	s.ok(abroad(cc("update", 2, 1, sum)), granted(40_000, 960_000, Grant{}))
+}
