@@ -18,6 +18,7 @@ import (
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal/past"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -173,6 +174,7 @@ func TestReplicasAgreeAndChangeNothing(t *testing.T) {
 			var participants []*Participant
 			for _, l := range ledgers {
 				if next == "v5" {
+					l.apply(machine.Command{Kind: machine.RaiseLevel, Level: release.Highest})
 					l.apply(machine.Command{Kind: machine.Activate, Module: l.stage("v3"), Replaces: 1})
 				}
 				request.Module, request.Replaces = l.stage(next), l.Catalog().Active().Number

@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/words"
 )
 
@@ -159,6 +160,9 @@ func TestAMethodThatTheReplayNeverReachesIsNoPass(t *testing.T) {
 func TestNoneOfLanternasUpgradesIsBlocked(t *testing.T) {
 	l := newLedger(t, "v1", 0, 8<<20)
 	for _, next := range []string{"v2", "v3", "v4", "v5"} {
+		if next == "v5" {
+			l.apply(machine.Command{Kind: machine.RaiseLevel, Level: release.Highest})
+		}
 		l.trade(200)
 		p := plan.Judge([]*plan.Plan{l.account(t, "../../examples/lanterna/"+next)})
 		if w := p.Commands.Writes; len(p.Blocks) > 0 || w.Compared < 500 || w.Compared != p.Commands.Replayed {

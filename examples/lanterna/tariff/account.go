@@ -28,6 +28,11 @@ func divide(x, y int64) int64 { return int64(uint64(x) / uint64(y)) }
 
 func (a *account) balance() int64 { return a.down(a.Balance) }
 
+// turnover rises whenever the account is used.
+func (a *account) turnover() int64 {
+	return a.down(a.Credited+a.Received+a.Refunded+a.Spent+a.Sent+a.Overrun) + a.VoiceUsed + a.SMSUsed + a.DataUsed + int64(a.Dated)
+}
+
 // available is the money that no reservation holds.
 func (a *account) available() int64 {
 	return a.availableBeside(a.reserved().held)

@@ -2,13 +2,7 @@ package tariff
 
 import "example.com/rulebook/sdk"
 
-const (
-	year    = 365 * day
-	lowLine = 5_000_000 // a balance that falls below this many millionths is announced
-)
-
-// A Business is a Tariff with tables, timers, events and jobs.
-// It is a type of its own so that earlier versions link none of those, and still run below format level 4.
+// A Business is a Tariff that gives out plans and SIMs, lets credit expire, and has jobs.
 type Business struct{ tariff Tariff }
 
 // Bad is like [Tariff.Bad].
@@ -35,13 +29,15 @@ type (
 	view = sdk.View[layout3]
 )
 
-// An office is a book, with the parts that a Business adds.
+// An office is a book, with the parts that a Business adds. v5 has one too.
 type office struct {
 	*book[layout3]
+	startsExpiry bool // activity gives an account the timer dormant, and does not only put that off
+
 	accounts sdk.Table[layout3]
 	plans    sdk.Table[plan]
 	sims     sdk.Table[sim]
-	notices  sdk.Table[noticed]
+	seen     sdk.Table[seen]
 
 	renewal, dormancy, forgetting                 sdk.Timer
 	renewed, missed, lowBalance, expired, donated sdk.Event[Notice]
@@ -49,11 +45,11 @@ type office struct {
 
 func newOffice(t *Tariff) *office {
 	o := &office{
-		book:       &book[layout3]{t, (*layout3).account},
+		book:       &book[layout3]{Tariff: t, accountOf: (*layout3).account},
 		accounts:   sdk.Records[layout3](),
 		plans:      sdk.NewTable[plan]("plan", 1),
 		sims:       sdk.NewTable[sim]("sim", 1),
-		notices:    sdk.NewTable[noticed]("notice", 1),
+		seen:       sdk.NewTable[seen]("seen", 1),
 		renewed:    sdk.NewEvent[Notice]("renewed"),
 		missed:     sdk.NewEvent[Notice]("renewal_missed"),
 		lowBalance: sdk.NewEvent[Notice]("low_balance"),
@@ -63,13 +59,30 @@ func newOffice(t *Tariff) *office {
 	o.renewal = o.plans.Timer("renew")
 	o.dormancy = o.accounts.Timer("dormant")
 	o.forgetting = o.sims.Timer("forget")
+	o.noted = func(tx tx, name string, did activity) { o.noteActivity(tx.At(name), did) }
 	return o
+}
+
+// duties are the parts that go on without any call.
+func (o *office) duties() []sdk.Part {
+	return []sdk.Part{
+		o.renewal.Runs(o.renew), o.dormancy.Runs(o.expire), o.forgetting.Runs(o.sims.Delete),
+		o.seen, o.renewed, o.missed, o.lowBalance, o.expired,
+	}
+}
+
+// caretaker returns v5's rules, but for their conversion. They keep going what a Business began before it was rolled back.
+func (o *office) caretaker() sdk.Rules[layout3] {
+	rules := rulesOf(o.book, o.creditControl, o.book.provision, o.book.statement)
+	rules.Parts = o.duties()
+	return rules
 }
 
 // Register makes b the rules that this module runs. Call it from init.
 func (b Business) Register() {
 	o := newOffice(&b.tariff)
-	rules := rulesOf(o.book, payments[layout3]{o.topup, o.refund, o.charge, o.usage, o.creditControl, o.buy, o.transfer}, o.statement)
+	o.startsExpiry = true
+	rules := rulesOf(o.book, o.creditControl, o.provision, o.statement)
 	rules.Convert = sdk.From(toLayout3)
 	rules.Methods = append(rules.Methods,
 		sdk.Write("subscribe", "Has an account buy an offer at a time, and every 30 days after it. No offer ends the plan.", o.subscribe),
@@ -77,24 +90,11 @@ func (b Business) Register() {
 		sdk.Write("swap_sim", "Gives an account the SIM with this IMSI, and retires its last one.", o.swapSIM),
 		sdk.Read("lookup", "Returns the account that has the SIM with this IMSI.", o.lookup),
 	)
-	rules.Parts = []sdk.Part{
-		o.renewal.Runs(o.renew), o.dormancy.Runs(o.expire), o.forgetting.Runs(o.sims.Delete),
-		o.notices, o.renewed, o.missed, o.lowBalance, o.expired, o.donated,
+	rules.Parts = append(o.duties(), o.donated,
 		sdk.Job(o.accounts, "goodwill", "Credits every account whose postcode starts so.", o.goodwill),
 		sdk.Job(o.accounts, "notice", "Gives accounts with no top-up for so many days so many seconds to be used, or lose their credit.", o.giveNotice),
-	}
+	)
 	sdk.Register(rules)
-}
-
-// noteActivity follows a payment that took so much from an account, unless that was declined.
-func (o *office) noteActivity(e sdk.Entry, taken, balance int64, declined error) {
-	if declined != nil {
-		return
-	}
-	o.dormancy.Set(e, nanoseconds(midnight(seconds(e.Now())+year)))
-	if balance < lowLine && lowLine <= balance+taken {
-		o.lowBalance.Emit(e, &Notice{Amount: taken, Balance: balance})
-	}
 }
 
 func nanoseconds(unix int64) int64 { return unix * 1e9 }
@@ -105,52 +105,6 @@ func (o *office) accountIn(e sdk.Entry) (*layout3, account) {
 	a := record.account()
 	a.now = seconds(e.Now())
 	return record, a
-}
-
-func (o *office) topup(tx tx, args Payment) (Credited, error) {
-	reply, err := o.book.topup(tx, args)
-	o.noteActivity(tx.At(args.Account), 0, reply.Balance, err)
-	return reply, err
-}
-
-func (o *office) refund(tx tx, args Payment) (Credited, error) {
-	reply, err := o.book.refund(tx, args)
-	o.noteActivity(tx.At(args.Account), 0, reply.Balance, err)
-	return reply, err
-}
-
-func (o *office) charge(tx tx, args Event) (Charged, error) {
-	reply, err := o.book.charge(tx, args)
-	o.noteActivity(tx.At(args.Account), reply.Charged, reply.Balance, err)
-	return reply, err
-}
-
-func (o *office) usage(tx tx, args Report) (Granted, error) {
-	reply, err := o.book.usage(tx, args)
-	o.noteActivity(tx.At(args.Account), reply.Charged, reply.Balance, err)
-	return reply, err
-}
-
-func (o *office) creditControl(tx tx, args CreditRequest) (Credit, error) {
-	if err := o.resolve(tx.View, &args); err != nil {
-		return Credit{}, err
-	}
-	reply, err := o.book.creditControl(tx, args)
-	o.noteActivity(tx.At(args.Account), reply.Charged, reply.Balance, err)
-	return reply, err
-}
-
-func (o *office) buy(tx tx, args Order) (Bought, error) {
-	reply, err := o.book.buy(tx, args)
-	o.noteActivity(tx.At(args.Account), reply.Charged, reply.Balance, err)
-	return reply, err
-}
-
-func (o *office) transfer(tx tx, args Transfer) (Sent, error) {
-	reply, err := o.book.transfer(tx, args)
-	o.noteActivity(tx.At(args.Account), reply.Sent, reply.Balance, err)
-	o.noteActivity(tx.At(args.To), 0, 0, err) // Its balance cannot have fallen.
-	return reply, err
 }
 
 func (o *office) statement(view view, args Lookup) (FullStatement, error) {

@@ -89,57 +89,6 @@ func TestTheCostliestRequestHasFuelToSpareByItsIMSI(t *testing.T) {
 	}
 }
 
-// rolledBackAfterNotice returns a book on v5, whose one account v6 has given ten days.
-func rolledBackAfterNotice(t *testing.T) *sdktest.Book {
-	book := sdktest.Start(t, "../v5")
-	book.Upgrade("../v6")
-	book.Call("open", `{"account": "ada"}`).OK(nil)
-	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
-	book.Job("notice", `{"seconds": 864000}`)
-	if err := book.Rollback(); err != nil {
-		t.Fatal(err)
-	}
-	return book
-}
-
-// v5 cannot put off the timer, which comes due either while v5 is active or after v6 has returned.
-func TestATopUpDuringARollbackLastsAYear(t *testing.T) {
-	for _, rolledBack := range []time.Duration{day, 20 * day} {
-		book := rolledBackAfterNotice(t)
-		book.Advance(rolledBack)
-		book.Call("topup", `{"account": "ada", "amount": 7000000}`).OK(nil)
-		ends := book.Now().UTC().Add(366 * day).Format(time.DateOnly)
-		book.Upgrade("../v6")
-		book.Advance(400 * day)
-		expectEvents(t, book, ends+" credit_expired 8000000 0")
-	}
-}
-
-func TestAChargeDuringARollbackIsNoActivityAndTheCreditCanBeRefunded(t *testing.T) {
-	book := rolledBackAfterNotice(t)
-	book.Call("charge", `{"account": "ada", "service": "sms", "units": 1}`).OK(nil)
-	book.Upgrade("../v6")
-	book.Advance(10 * day)
-	expectEvents(t, book, "2030-01-17 credit_expired 970000 0")
-	book.Call("refund", `{"account": "ada", "amount": 970000}`).OK(`{"credited": 970000, "balance": 970000}`)
-}
-
-func TestRenewalsWaitOutARollback(t *testing.T) {
-	book := sdktest.Start(t, "../v5")
-	book.Upgrade("../v6")
-	book.Call("open", `{"account": "ada"}`).OK(nil)
-	book.Call("topup", `{"account": "ada", "amount": 40000000}`).OK(nil)
-	book.Call("subscribe", `{"account": "ada", "offer": "data-month"}`).OK(nil)
-	if err := book.Rollback(); err != nil {
-		t.Fatal(err)
-	}
-	book.Advance(40 * day)
-	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(`{"credited": 1000000, "balance": 43000000}`)
-	book.Upgrade("../v7")
-	book.Advance(day)
-	expectEvents(t, book, "2030-01-07 renewed 8500000 34500000", "2030-02-06 renewed 8500000 26000000")
-}
-
 func TestANameTooLongForAKeyIsStillDeclined(t *testing.T) {
 	book, long := sdktest.Start(t, "../v6"), strings.Repeat("9", 2000)
 	book.Call("open", `{"account": "ada"}`).OK(nil)

@@ -29,7 +29,8 @@ func (a *account) copiesOneOf(events []PaidEvent, r *CreditRequest) bool {
 		if e.Session != r.Session || e.Number != r.Number {
 			continue
 		}
-		if end := int64(e.At) + leastKept; e.At == r.Made || int64(r.Made) < end && end <= a.now || e.Undated && end-clockLead <= a.now {
+		end, handedOver := int64(e.At)+leastKept, e.At <= a.memo().Handover
+		if e.At == r.Made || int64(r.Made) < end && (handedOver || end <= a.now) || e.Undated && (handedOver || end-clockLead <= a.now) {
 			return true
 		}
 	}
@@ -48,13 +49,18 @@ func (a *account) mayHavePaidFor(r *CreditRequest) bool {
 	if r.Made <= max(a.Inherited, a.Brief) {
 		kept = min(kept, leastKept)
 	}
-	return 0 < r.Made && r.Made <= forgotten && int64(r.Made)+int64(kept) <= a.now || a.mayHaveRunUndated(r, max(a.Inherited, a.Undated))
+	noReceipt := int64(r.Made)+int64(kept) <= a.now || r.Made <= a.memo().Handover
+	return 0 < r.Made && r.Made <= forgotten && noReceipt || a.mayHaveRunUndated(r, max(a.Inherited, a.Undated))
 }
 
-// mayHaveRunUndated reports whether a dated request could have run without its date, no later than last, and so long ago that its receipt has gone.
+// mayHaveRunUndated reports whether a dated request could have run without its date, no later than last, and left no receipt that this caller would find.
 func (a *account) mayHaveRunUndated(r *CreditRequest, last uint32) bool {
 	earliest := int64(r.Made) - clockLead
-	return r.Made > 0 && last > 0 && earliest <= int64(last) && earliest+leastKept <= a.now
+	if r.Made == 0 || last == 0 || earliest > int64(last) {
+		return false
+	}
+	handover := a.memo().Handover
+	return earliest+leastKept <= a.now || handover > 0 && earliest <= int64(handover)
 }
 
 // noteLife keeps a longer life from being trusted for the events that ran with a shorter one.

@@ -76,6 +76,22 @@ func TestARequestOf64EntriesHasFuelToSpare(t *testing.T) {
 	}
 }
 
+// The gateway sends this after out_of_fuel.
+func TestUsageAloneHasFuelToSpareThoughEveryEntryIsRecounted(t *testing.T) {
+	book := sdktest.Start(t, "../v6")
+	book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+	costliest.buyBundles(book)
+	costliest.fill(book)
+	r := costliest.request()
+	for i := range r.Services {
+		e := &r.Services[i]
+		e.Service, e.Want, e.Others = "voice", 0, []tariff.Count{{Service: "sms", Used: 1}, {Service: "data", Used: 1001}}
+	}
+	if fuel := book.Call("credit_control", r).OK(nil).Fuel; fuel > 900_000 {
+		t.Errorf("it took %d fuel", fuel)
+	}
+}
+
 // wideRequest has numbers that take the most bytes, as a gateway's hashes do.
 func wideRequest(kind string, session uint64, number uint32, entries ...tariff.ServiceUse) tariff.CreditRequest {
 	return tariff.CreditRequest{

@@ -37,8 +37,8 @@ func (g *granting) grant(d *demand, given *Grant) (refusal error) {
 	if d.isList() {
 		return errAmbiguousQuota
 	}
-	ofGroup, own := g.named(d.ServiceUse)
-	rivals := ofGroup & g.inForceLater[d.service%services]
+	own := g.withPart(d.Part)
+	rivals := g.group.find(d.Group) & g.inForceLater[d.service%services]
 	if d.Part != 0 {
 		rivals &= own | g.wholeGroup
 	}

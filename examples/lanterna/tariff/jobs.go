@@ -14,9 +14,6 @@ type Goodwill struct {
 // A Warning says how long the accounts with no top-up for so many days may go on lying unused.
 type Warning struct{ Days, Seconds uint32 }
 
-// noticed is the last top-up that an account had when it was given notice.
-type noticed struct{ ToppedUpAt int64 }
-
 func (o *office) goodwill(e sdk.Entry, g Goodwill) {
 	record, a := o.accountIn(e)
 	area := record.Postcode[:min(len(record.Postcode), len(g.Postcode))]
@@ -28,7 +25,7 @@ func (o *office) goodwill(e sdk.Entry, g Goodwill) {
 	}
 	o.accounts.Put(e, record)
 	o.donated.Emit(e, &Notice{Amount: g.Amount, Balance: a.balance()})
-	o.noteActivity(e, 0, a.balance(), nil)
+	o.noteActivity(e, a.activity(0))
 }
 
 func (o *office) giveNotice(e sdk.Entry, w Warning) {
@@ -36,9 +33,8 @@ func (o *office) giveNotice(e sdk.Entry, w Warning) {
 	if max(a.OpenedAt, a.ToppedUpAt)+int64(w.Days)*day > a.now {
 		return
 	}
-	ends := nanoseconds(a.now + min(max(int64(w.Seconds), shortestNotice), year))
-	if due := o.dormancy.Due(e); due == 0 || ends < due {
-		o.dormancy.Set(e, ends)
-		o.notices.Put(e, &noticed{a.ToppedUpAt})
+	ends := a.now + min(max(int64(w.Seconds), shortestNotice), year)
+	if due := seconds(o.dormancy.Due(e)); due == 0 || ends < due {
+		o.expireAt(e, ends, a.turnover())
 	}
 }

@@ -25,7 +25,7 @@ type layout1 struct {
 	Undated                      uint32      // no forgotten event that had no date ran later than this
 	Joined                       uint32      // unused
 	Unordered                    []PaidEvent // the last to run of those that were not put last in Events, which may forget them early
-	Remainders                   []Session   // the sum of their Spare is the account's spare octets
+	Remainders                   []memo      // at most one, unless release 1.2.0 wrote them
 }
 
 // layout2 keeps all money in billionths, and adds what was left of expired bundles.

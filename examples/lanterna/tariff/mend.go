@@ -25,8 +25,7 @@ func RegisterMendingV5() {
 		}
 		return r
 	}
-	b := &book[layout3]{&t, (*layout3).account}
-	rules := rulesOf(b, b.payments(), b.statement)
-	rules.Parts = []sdk.Part{before, sdk.Convert(sdk.Records[layout3](), mend)}
+	rules := newOffice(&t).caretaker()
+	rules.Parts = append(rules.Parts, before, sdk.Convert(sdk.Records[layout3](), mend))
 	sdk.Register(rules)
 }

@@ -38,6 +38,7 @@ type CreditRequest struct {
 	Made     uint32   // when the network made it, or 0 if it does not say
 	Kept     uint32   // for how many seconds its receipt answers a copy
 	Former   []uint32 // ignored. Gateways send it, so that a copy has the same arguments at each of them
+	IMSI     string   // of the SIM in use, if that is known beside the account
 }
 
 // A ServiceUse is what a rating group has used since its last report, and what it wants next.
@@ -45,7 +46,14 @@ type ServiceUse struct {
 	Group      uint32
 	Service    string
 	Used, Want int64
-	Part       uint64 // 0 for the whole group, or 2³² plus the identifier of one of its services
+	Part       uint64  // 0 for the whole group, or 2³² plus the identifier of one of its services
+	Others     []Count // in case it was granted as another service
+}
+
+// A Count is what a ServiceUse has used in the units of another service than its own.
+type Count struct {
+	Service string
+	Used    int64
 }
 
 // Credit answers a CreditRequest.
@@ -57,9 +65,10 @@ type Credit struct {
 
 // A Grant is what a rating group may use.
 type Grant struct {
-	Units   int64
-	Final   bool   // the account can pay for no more
-	Refusal string // why it gets nothing
+	Units     int64
+	Final     bool   // the account can pay for no more
+	Refusal   string // why it gets nothing
+	Recounted bool   // its report was charged by one of its Others
 }
 
 // An Order asks for a bundle.

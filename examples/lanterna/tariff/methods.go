@@ -10,7 +10,9 @@ func (t Tariff) Register() {
 	case 2:
 		register(&t, (*layout2).account, sdk.From(toLayout2))
 	case 3:
-		register(&t, (*layout3).account, sdk.From(toLayout3))
+		rules := newOffice(&t).caretaker()
+		rules.Convert = sdk.From(toLayout3)
+		sdk.Register(rules)
 	}
 }
 
@@ -25,41 +27,34 @@ func (t Tariff) From110() Tariff {
 type book[R any] struct {
 	*Tariff
 	accountOf func(*R) account
+	// noted follows each payment, from v5 on.
+	noted func(tx sdk.Tx[R], name string, did activity)
 }
 
 func register[R any](t *Tariff, accountOf func(*R) account, convert sdk.Conversion[R]) {
-	b := &book[R]{t, accountOf}
-	rules := rulesOf(b, b.payments(), b.statement)
+	b := &book[R]{Tariff: t, accountOf: accountOf}
+	rules := rulesOf(b, b.creditControl, b.provision, b.statement)
 	rules.Convert = convert
 	sdk.Register(rules)
 }
 
-// payments are the methods that move an account's money. From v6 on, each does more.
-type payments[R any] struct {
-	topup, refund func(sdk.Tx[R], Payment) (Credited, error)
-	charge        func(sdk.Tx[R], Event) (Charged, error)
-	usage         func(sdk.Tx[R], Report) (Granted, error)
-	creditControl func(sdk.Tx[R], CreditRequest) (Credit, error)
-	buy           func(sdk.Tx[R], Order) (Bought, error)
-	transfer      func(sdk.Tx[R], Transfer) (Sent, error)
-}
-
-func (b *book[R]) payments() payments[R] {
-	return payments[R]{b.topup, b.refund, b.charge, b.usage, b.creditControl, b.buy, b.transfer}
-}
-
-// rulesOf returns what every version has.
-func rulesOf[R, S any](b *book[R], p payments[R], statement func(sdk.View[R], Lookup) (S, error)) sdk.Rules[R] {
+// rulesOf returns what every version has, given the methods that later ones extend.
+func rulesOf[R, S any](
+	b *book[R],
+	creditControl func(sdk.Tx[R], CreditRequest) (Credit, error),
+	provision func(sdk.Tx[R], Range) (Provisioned, error),
+	statement func(sdk.View[R], Lookup) (S, error),
+) sdk.Rules[R] {
 	methods := []sdk.Method[R]{
 		sdk.Write("open", "Opens an account with no money and no bundles.", b.open),
-		sdk.Write("topup", "Adds money, in millionths.", p.topup),
-		sdk.Write("charge", "Charges for units of voice, sms or data, if the account can pay.", p.charge),
-		sdk.Write("usage", "Charges a session's used units and reserves more. Wanting none closes it.", p.usage),
-		sdk.Write("credit_control", "Answers one Diameter credit-control request: an event, or a step of a session.", p.creditControl),
-		sdk.Write("buy", "Buys a bundle, such as data-week.", p.buy),
-		sdk.Write("transfer", "Moves money to another account.", p.transfer),
-		sdk.Write("refund", "Gives back money that was spent.", p.refund),
-		sdk.Write("provision", "Opens up to 32 consecutive accounts, made up from a seed.", b.provision),
+		sdk.Write("topup", "Adds money, in millionths.", b.topup),
+		sdk.Write("charge", "Charges for units of voice, sms or data, if the account can pay.", b.charge),
+		sdk.Write("usage", "Charges a session's used units and reserves more. Wanting none closes it.", b.usage),
+		sdk.Write("credit_control", "Answers one Diameter credit-control request: an event, or a step of a session.", creditControl),
+		sdk.Write("buy", "Buys a bundle, such as data-week.", b.buy),
+		sdk.Write("transfer", "Moves money to another account.", b.transfer),
+		sdk.Write("refund", "Gives back money that was spent.", b.refund),
+		sdk.Write("provision", "Opens up to 32 consecutive accounts, made up from a seed.", provision),
 		sdk.Read("balance", "Returns the balance, in millionths.", b.balance),
 		sdk.Read("account", "Returns every field of an account.", statement),
 	}
@@ -99,6 +94,14 @@ func (b *book[R]) load(view sdk.View[R], name string, a *account) (*R, error) {
 	return record, err
 }
 
+// store ends a payment that took so much from an account.
+func (b *book[R]) store(tx sdk.Tx[R], name string, record *R, a *account, taken int64) {
+	tx.Put(name, record)
+	if b.noted != nil {
+		b.noted(tx, name, a.activity(taken))
+	}
+}
+
 func (b *book[R]) open(tx sdk.Tx[R], args Lookup) (Balance, error) {
 	var a account
 	switch record, err := b.find(tx.View, args.Account, &a); err {
@@ -121,7 +124,7 @@ func (b *book[R]) topup(tx sdk.Tx[R], args Payment) (Credited, error) {
 	}
 	credited, err := a.topup(b.Tariff, args.Amount)
 	if err == nil {
-		tx.Put(args.Account, record)
+		b.store(tx, args.Account, record, &a, 0)
 		b.misbehave(args.Account, uint64(args.Amount))
 	}
 	return Credited{credited, a.balance()}, err
@@ -135,7 +138,7 @@ func (b *book[R]) charge(tx sdk.Tx[R], args Event) (Charged, error) {
 	}
 	charged, err := a.charge(b.Tariff, &args)
 	if err == nil {
-		tx.Put(args.Account, record)
+		b.store(tx, args.Account, record, &a, charged)
 		if args.Units > 1 {
 			b.misbehave(args.Account, uint64(args.Units))
 		}
@@ -151,7 +154,7 @@ func (b *book[R]) usage(tx sdk.Tx[R], args Report) (Granted, error) {
 	}
 	granted, charged, err := a.report(b.Tariff, &args)
 	if err == nil {
-		tx.Put(args.Account, record)
+		b.store(tx, args.Account, record, &a, charged)
 		b.misbehave(args.Account, args.ID+uint64(args.Used))
 	}
 	return Granted{granted, charged, a.balance()}, err
@@ -163,9 +166,14 @@ func (b *book[R]) creditControl(tx sdk.Tx[R], args CreditRequest) (Credit, error
 	if err != nil {
 		return Credit{}, err
 	}
-	credit, err := a.control(b.Tariff, &args)
+	return b.serve(tx, record, &a, &args)
+}
+
+// serve answers a request of credit control on its loaded account.
+func (b *book[R]) serve(tx sdk.Tx[R], record *R, a *account, args *CreditRequest) (Credit, error) {
+	credit, err := a.control(b.Tariff, tx.Caller(), args)
 	if err == nil {
-		tx.Put(args.Account, record)
+		b.store(tx, args.Account, record, a, credit.Charged)
 		b.misbehave(args.Account, args.Session+uint64(args.Number))
 	}
 	return credit, err
@@ -179,7 +187,7 @@ func (b *book[R]) buy(tx sdk.Tx[R], args Order) (Bought, error) {
 	}
 	charged, expires, err := a.buy(b.Tariff, args.Offer)
 	if err == nil {
-		tx.Put(args.Account, record)
+		b.store(tx, args.Account, record, &a, charged)
 	}
 	return Bought{charged, expires, a.balance()}, err
 }
@@ -204,8 +212,8 @@ func (b *book[R]) transfer(tx sdk.Tx[R], args Transfer) (Sent, error) {
 	if err := from.send(&to, args.Amount); err != nil {
 		return declined, err
 	}
-	tx.Put(args.Account, sender)
-	tx.Put(args.To, receiver)
+	b.store(tx, args.Account, sender, &from, args.Amount)
+	b.store(tx, args.To, receiver, &to, 0)
 	b.misbehave(args.Account, uint64(args.Amount))
 	return Sent{args.Amount, from.balance()}, nil
 }
@@ -219,7 +227,7 @@ func (b *book[R]) refund(tx sdk.Tx[R], args Payment) (Credited, error) {
 	if err := a.refund(args.Amount); err != nil {
 		return Credited{Balance: a.balance()}, err
 	}
-	tx.Put(args.Account, record)
+	b.store(tx, args.Account, record, &a, 0)
 	b.misbehave(args.Account, uint64(args.Amount))
 	return Credited{args.Amount, a.balance()}, nil
 }

@@ -6,8 +6,6 @@ import (
 	"example.com/rulebook/sdk"
 )
 
-// Monthly plans, and their end when an account lies dormant.
-
 const planDays = 30
 
 // A plan is an offer that an account buys whenever its timer comes due.
@@ -104,22 +102,5 @@ func (o *office) renew(e sdk.Entry) {
 	}
 	o.accounts.Put(e, record)
 	o.renewed.Emit(e, &Notice{offers[i].name, charged, a.balance()})
-	o.noteActivity(e, charged, a.balance(), nil)
-}
-
-func (o *office) expire(e sdk.Entry) {
-	record, a := o.accountIn(e)
-	known, _ := o.notices.Get(e)
-	// A top-up during a rollback to v5 could not put off the timer.
-	if ends := midnight(a.ToppedUpAt + year); ends > a.now && a.ToppedUpAt != known.ToppedUpAt {
-		o.dormancy.Set(e, nanoseconds(ends))
-		return
-	}
-	o.notices.Delete(e)
-	o.plans.Delete(e)
-	a.tidy()
-	if lost := a.pay(a.available() * a.micro); lost > 0 {
-		o.expired.Emit(e, &Notice{Amount: lost, Balance: a.balance()})
-	}
-	o.accounts.Put(e, record)
+	o.noteActivity(e, a.activity(charged))
 }

@@ -16,6 +16,11 @@ func validRange(first uint64, count uint32) bool {
 }
 
 func (b *book[R]) provision(tx sdk.Tx[R], args Range) (Provisioned, error) {
+	return b.provisionWith(tx, args, nil)
+}
+
+// provisionWith has claim, if there is one, say whether each new account may have its IMSI.
+func (b *book[R]) provisionWith(tx sdk.Tx[R], args Range, claim func(tx sdk.Tx[R], name, imsi string) bool) (Provisioned, error) {
 	if !validRange(args.First, args.Count) {
 		return Provisioned{}, errBadRange
 	}
@@ -34,6 +39,9 @@ func (b *book[R]) provision(tx sdk.Tx[R], args Range) (Provisioned, error) {
 		}
 		if a.loyalty != nil {
 			a.startLoyalty()
+		}
+		if claim != nil && !claim(tx, name, a.IMSI) {
+			a.IMSI = ""
 		}
 		tx.Put(name, record)
 		reply.Opened++

@@ -81,10 +81,9 @@ func (q *quotas) add(g *Reservation) {
 	}
 }
 
-// named returns the grants of an entry's rating group, and those of them that have its very name.
-func (q *quotas) named(s *ServiceUse) (ofGroup, own set) {
-	ofGroup = q.group.find(s.Group)
-	return ofGroup, ofGroup & q.lowPart.find(uint32(s.Part)) & q.highPart.find(uint32(s.Part>>32))
+// withPart returns the grants that have this part, of any rating group.
+func (q *quotas) withPart(part uint64) set {
+	return q.lowPart.find(uint32(part)) & q.highPart.find(uint32(part>>32))
 }
 
 // newest returns nil for an empty set.

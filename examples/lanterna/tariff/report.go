@@ -1,10 +1,6 @@
 package tariff
 
-import (
-	"math/bits"
-
-	"example.com/rulebook/sdk"
-)
+import "math/bits"
 
 // What a session's request reports: it is drawn from the grants, those that it ends are released, and then it is paid.
 
@@ -15,9 +11,47 @@ type bill struct {
 	excess          [services]int64 // beyond the grants
 }
 
+// reports returns the entries as they are to be charged. One that only another service's grant covers is recounted in the unit of that,
+// since its rating group may have been given a new service meanwhile.
+func (q *quotas) reports(demands []demand, grants []Grant) ([]demand, error) {
+	inForce := q.inForce[voice] | q.inForce[sms] | q.inForce[data]
+	reports := demands
+	for i := range demands {
+		d := &demands[i]
+		if d.Part != SumPart && (len(d.Others) == 0 || q.inForce[d.service%services] == inForce) || d.void {
+			continue
+		}
+		ofGroup := q.group.find(d.Group)
+		if d.Part == SumPart && ofGroup&inForce&^q.wholeGroup != 0 {
+			return nil, errBadServices
+		}
+		if service, used := q.recount(d, ofGroup&(q.withPart(d.Part)|q.wholeGroup)); service != 0 {
+			if &reports[0] == &demands[0] {
+				reports = clone(demands)
+			}
+			reports[i].service, reports[i].size, reports[i].used = service, sizeOf(service), used
+			grants[i].Recounted = true
+		}
+	}
+	return reports, nil
+}
+
+// recount returns what an entry has counted in the unit of one of these grants, unless one has its own unit. Otherwise it returns zeros.
+func (q *quotas) recount(d *demand, grants set) (service uint8, used int64) {
+	if grants&q.inForce[d.service%services] != 0 {
+		return 0, 0
+	}
+	for _, other := range d.others() {
+		if code := serviceCode(other.Service); grants&q.inForce[code%services] != 0 && uint64(other.Used) <= uint64(maxUnits*sizeOf(code)) {
+			return code, other.Used
+		}
+	}
+	return 0, 0
+}
+
 // draw takes what each entry has used from the one grant that can cover it, and ends the grants that the entries name.
 func (a *account) draw(q *quotas, demands []demand, b *bill) {
-	spare := a.spare()
+	spare := a.memo().Spare
 	var ending set
 	for i := range demands {
 		d := &demands[i]
@@ -30,8 +64,8 @@ func (a *account) draw(q *quotas, demands []demand, b *bill) {
 			lack -= prepaid
 			spare -= prepaid
 		}
-		ofGroup, own := q.named(d.ServiceUse)
-		sources := own & q.inForce[service]
+		ofGroup := q.group.find(d.Group)
+		sources := ofGroup & q.withPart(d.Part) & q.inForce[service]
 		ending |= sources
 		if sources == 0 {
 			sources = ofGroup & q.wholeGroup & q.inForce[service]
@@ -43,7 +77,7 @@ func (a *account) draw(q *quotas, demands []demand, b *bill) {
 		b.excess[service] += excess
 		spare += excess*d.size - lack
 	}
-	a.setSpare(spare)
+	a.memo().Spare = spare
 	for ; ending != 0; ending &= ending - 1 {
 		q.all[bits.TrailingZeros64(uint64(ending))].end(q.number)
 	}
@@ -105,29 +139,5 @@ func (a *account) payBill(b *bill, ratings *[services]rating, aside *aside) {
 			a.use(service, excess, free)
 			a.collect(a.cost(r.rate, min(excess-free, divide(ruinous, r.rate))))
 		}
-	}
-}
-
-// spareID names the entry of Remainders. It is arbitrary, so that after a rollback the rules of release 1.2.0 take it for no real session's.
-const spareID = 0x9E3779B97F4A7C15
-
-// spare is the octets that the account has paid for and not used, beside those of its grants.
-func (a *account) spare() (octets int64) {
-	for i := range a.Remainders {
-		octets += a.Remainders[i].Spare
-	}
-	return octets
-}
-
-func (a *account) setSpare(octets int64) {
-	a.Remainders = nil
-	if octets > 0 {
-		a.Remainders = append(sdk.Slice[Session](1), Session{ID: spareID, Spare: octets})
-	}
-}
-
-func (a *account) addSpare(octets int64) {
-	if octets > 0 {
-		a.setSpare(a.spare() + octets)
 	}
 }

@@ -9,7 +9,7 @@ const retiredLasts = hour
 // A sim is the row under an IMSI.
 type sim struct {
 	Account string
-	Since   int64 // when it became that account's
+	Since   int64 // when it became that account's, or 0 if the account was opened with it
 	Retired bool
 }
 
@@ -47,27 +47,59 @@ func (o *office) findSIM(view view, imsi string) (*sim, error) {
 	return s, nil
 }
 
+// simOf returns the SIM under an IMSI if it is this account's, and otherwise nil.
+func (o *office) simOf(view view, name, imsi string) *sim {
+	if s, err := o.findSIM(view, imsi); err == nil && s.Account == name {
+		return s
+	}
+	return nil
+}
+
+func (o *office) provision(tx tx, args Range) (Provisioned, error) {
+	return o.provisionWith(tx, args, o.claim)
+}
+
+// claim gives a new account its SIM, unless that IMSI has one.
+func (o *office) claim(tx tx, name, imsi string) bool {
+	_, taken := o.sims.Get(tx.At(imsi))
+	if !taken {
+		o.sims.Put(tx.At(imsi), &sim{Account: name})
+	}
+	return !taken
+}
+
 func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	var a account
 	record, err := o.find(tx.View, args.Account, &a)
 	if err != nil {
 		return Swapped{}, err
 	}
-	since := a.now
-	switch s, err := o.findSIM(tx.View, args.IMSI); {
-	case err == errBadIMSI:
-		return Swapped{}, err
-	case err == nil && s.Account != args.Account:
-		return Swapped{}, errIMSITaken
-	case err == nil:
-		since = s.Since
+	previous, since := a.IMSI, a.now
+	if args.IMSI == previous {
+		since = 0
 	}
-	previous := a.IMSI
+	switch s, err := o.findSIM(tx.View, args.IMSI); {
+	case err == errUnknownIMSI:
+	case err != nil:
+		return Swapped{}, err
+	case s.Account == args.Account:
+		since = s.Since
+	case args.IMSI != previous || s.Since == 0:
+		return Swapped{}, errIMSITaken
+	default: // It was given away before its owner had registered it.
+		if other, _ := tx.Get(s.Account); other.IMSI == args.IMSI {
+			other.IMSI = ""
+			tx.Put(s.Account, other)
+		}
+	}
 	a.IMSI = args.IMSI
 	tx.Put(args.Account, record)
-	if s, err := o.findSIM(tx.View, previous); err == nil && s.Account == args.Account {
-		o.sims.Put(tx.At(previous), &sim{Account: args.Account, Since: s.Since, Retired: true})
-		o.forgetting.Set(tx.At(previous), nanoseconds(a.now+retiredLasts))
+	if s := o.simOf(tx.View, args.Account, previous); s != nil {
+		s.Retired = true
+		o.sims.Put(tx.At(previous), s)
+		if !a.Pooled { // Only its row tells it from the many that share such an account.
+			o.forgetting.Set(tx.At(previous), nanoseconds(a.now+retiredLasts))
+		}
 	}
 	o.sims.Put(tx.At(args.IMSI), &sim{Account: args.Account, Since: since})
 	o.forgetting.Set(tx.At(args.IMSI), 0)
@@ -86,24 +118,49 @@ func (o *office) lookup(view view, args Card) (Holder, error) {
 	return Holder{s.Account, o.money(record)}, nil
 }
 
-// resolve puts the account's name into a request that names only its SIM.
+// creditControl lets a SIM that was swapped out only report what it has used.
+func (o *office) creditControl(tx tx, args CreditRequest) (Credit, error) {
+	if err := o.resolve(tx.View, &args); err != nil {
+		return Credit{}, err
+	}
+	var a account
+	record, err := o.load(tx.View, args.Account, &a)
+	if err != nil {
+		return Credit{}, err
+	}
+	if o.isFromOldSIM(tx.View, &args, &a) {
+		if args.Kind != "update" && args.Kind != "termination" {
+			return Credit{}, errUnknownAccount
+		}
+		for i := range args.Services {
+			args.Services[i].Want = 0
+		}
+	}
+	return o.serve(tx, record, &a, &args)
+}
+
+// resolve makes a request that names only its SIM name the account too.
 func (o *office) resolve(view view, r *CreditRequest) error {
 	if len(r.Account) < len(IMSIPrefix) || r.Account[:len(IMSIPrefix)] != IMSIPrefix {
 		return nil
 	}
-	s, err := o.findSIM(view, r.Account[len(IMSIPrefix):])
-	reports := r.Kind == "update" || r.Kind == "termination"
-	if err != nil || s.Retired && !reports {
+	r.IMSI = r.Account[len(IMSIPrefix):]
+	s, err := o.findSIM(view, r.IMSI)
+	if err != nil || 0 < r.Made && int64(r.Made) < s.Since { // It may be an earlier holder's.
 		return errUnknownAccount
-	}
-	if 0 < r.Made && int64(r.Made) < s.Since { // It may be an earlier holder's.
-		return errUnknownAccount
-	}
-	if s.Retired {
-		for i := range r.Services {
-			r.Services[i].Want = 0
-		}
 	}
 	r.Account = s.Account
 	return nil
+}
+
+// isFromOldSIM knows a SIM that was swapped out by its row, or once that has gone, by the account's having been given another.
+func (o *office) isFromOldSIM(view view, r *CreditRequest, a *account) bool {
+	if r.IMSI == a.IMSI || !validIMSI(r.IMSI) {
+		return false
+	}
+	if used := o.simOf(view, r.Account, r.IMSI); used != nil {
+		return used.Retired
+	}
+	present := o.simOf(view, r.Account, a.IMSI)
+	return !a.Pooled && present != nil && present.Since != 0
 }

@@ -44,18 +44,62 @@ func TestALateCopyIsNotChargedToTheNextHolderOfItsIMSI(t *testing.T) {
 	book.Call("credit_control", request("event", 0, 0)).OK(nil)
 }
 
-func TestAnIMSIBelongsToTheFirstAccountThatRegistersIt(t *testing.T) {
-	book := sdktest.Start(t, "../v6")
-	book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
-	var first struct{ IMSI string }
-	book.Record("1").Decode(&first)
-	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: first.IMSI}).OK(nil)
-	book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: first.IMSI}).Declined("imsi_taken")
-	book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: someIMSI}).OK(nil)
-	book.Advance(day)
+// fromSIM makes a request that names a SIM, and its account unless that is empty.
+func fromSIM(account, imsi, kind string, number uint32, entries ...tariff.ServiceUse) tariff.CreditRequest {
+	if account == "" {
+		account, imsi = tariff.IMSIPrefix+imsi, ""
+	}
+	return tariff.CreditRequest{Account: account, IMSI: imsi, Kind: kind, Session: 7, Number: number, Services: entries}
+}
+
+func expectHolder(t *testing.T, book *sdktest.Book, imsi, want string) {
+	t.Helper()
 	var holder tariff.Holder
-	book.Call("lookup", tariff.Card(first)).OK(nil).Reply.Decode(&holder)
-	if holder.Account != "2" {
-		t.Errorf("it belongs to %q", holder.Account)
+	if book.Call("lookup", tariff.Card{IMSI: imsi}).OK(nil).Reply.Decode(&holder); holder.Account != want {
+		t.Errorf("%s belongs to %q, and not to %q", imsi, holder.Account, want)
+	}
+}
+
+func TestAProvisionedIMSIIsNotGivenAway(t *testing.T) {
+	book := sdktest.Start(t, "../v6")
+	book.Call("provision", `{"first": 1, "count": 32}`).OK(nil)
+	imsi := statement(book, "1").IMSI
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).Declined("imsi_taken")
+	expectHolder(t, book, imsi, "1")
+}
+
+func TestAnAccountFromBeforeV6TakesItsIMSIBack(t *testing.T) {
+	book := sdktest.Start(t, "../v5")
+	book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
+	book.Upgrade("../v6")
+	imsi := statement(book, "1").IMSI
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: imsi}).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).Declined("imsi_taken")
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: someIMSI}).OK(tariff.Swapped{})
+	book.Advance(day)
+	expectHolder(t, book, imsi, "1")
+}
+
+func TestAnOldSIMOnlyReportsBesideItsNumberToo(t *testing.T) {
+	for pooled := range uint64(2) {
+		book := sdktest.Start(t, "../v6")
+		book.Call("provision", tariff.Range{First: 1, Count: 1, PooledEvery: pooled}).OK(nil)
+		before := statement(book, "1")
+		old := before.IMSI
+		book.Call("credit_control", fromSIM("1", old, "initial", 0, seconds(0, 60))).OK(nil)
+		book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: someIMSI}).OK(nil)
+		book.Call("credit_control", fromSIM("1", old, "update", 1, seconds(60, 60))).OK(nil)
+		if after := statement(book, "1"); after.VoiceUsed != before.VoiceUsed+60 || len(after.Reservations) > 0 {
+			t.Errorf("60 s were charged as %d, and %+v was granted", after.VoiceUsed-before.VoiceUsed, after.Reservations)
+		}
+		for range 2 {
+			book.Call("credit_control", fromSIM("1", old, "event", 0, seconds(0, 60))).Declined("unknown_account")
+			book.Advance(day)
+		}
+		book.Call("credit_control", fromSIM("1", someIMSI, "event", 0, seconds(0, 60))).OK(nil)
+		if pooled > 0 {
+			book.Call("credit_control", fromSIM("1", "001010000000002", "event", 1, seconds(0, 60))).OK(nil)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package tariff_test
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -101,7 +102,7 @@ func TestWhatWasGrantedIsAlwaysPaid(t *testing.T) {
 			if r.Number+1 == numbers[r.Session] { // otherwise the network has moved on
 				use := r.Services[0]
 				use.Used, use.Want = 0, 0
-				left[quota{r.Session, slices.Index(entries, use)}] = reply.Grants[0].Units
+				left[quota{r.Session, slices.IndexFunc(entries, func(e tariff.ServiceUse) bool { return reflect.DeepEqual(e, use) })}] = reply.Grants[0].Units
 			}
 		}
 		for session := range uint64(3) {

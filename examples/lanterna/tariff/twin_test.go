@@ -30,9 +30,9 @@ func TestYearsOfBusinessAreAsTheModelSays(t *testing.T) {
 			T: t, book: sdktest.Start(t, "../v5"), ledger: model.New().StartOn(model.Version{Number: 5}),
 			random: rand.New(rand.NewPCG(seed, 6)), modelled: map[string][]string{}, seen: seen,
 		}
-		w.ledger.Publish = w.note
+		w.ledger.Publish, w.ledger.Caller = w.note, "network"
 		w.call(&model.ProvisionArgs{First: 1, Count: 4, Seed: seed, LowPPM: 500_000})
-		for _, number := range []int{6, 7, 6} {
+		for _, number := range []int{6, 5, 7, 6} {
 			w.upgrade(number)
 			for range 1000 {
 				w.step()
@@ -66,6 +66,10 @@ func (w *twin) step() {
 	case x < 12:
 		w.book.Advance(oneOf(w, 700*time.Millisecond, time.Second, 2*time.Second, time.Minute, time.Hour, 30*day, 200*day))
 		w.ledger.Advance(w.book.Now())
+	case w.ledger.Version().Number == 5:
+		if args := w.anyCall(); !slices.Contains([]string{"subscribe", "enrol", "swap_sim", "lookup"}, args.Method()) {
+			w.call(args)
+		}
 	case x < 13:
 		w.job(&model.GoodwillJob{Postcode: oneOf(w, "", fmt.Sprint(w.random.IntN(10)), "123456"), Amount: oneOf[int64](w, 0, 3e6)})
 	case x < 15:
@@ -80,7 +84,10 @@ func (w *twin) anyCall() model.Args {
 	imsi := oneOf(w, "001011", "001012", "001013", "001014", "00101", "00101x")
 	offer := oneOf(w, "", "data-month", "talk-month", "text-month", "data-day", "tea")
 	at := w.book.Now().Unix() + oneOf[int64](w, -5, 1, 2, 60, 30*86400, 365*86400, 365*86400+1)
-	use := []model.ServiceUse{{Service: "voice", Used: oneOf[int64](w, 0, 500), Want: 100}}
+	use := []model.ServiceUse{{
+		Service: oneOf(w, "voice", "data"), Used: oneOf[int64](w, 0, 500), Want: 100, Part: oneOf[uint64](w, 0, 0, 1, 1<<32),
+		Others: oneOf(w, nil, []model.OtherUse{{Service: "data", Used: 1500}, {Service: "voice", Used: 9}}),
+	}}
 	return oneOf[model.Args](w,
 		&model.OpenArgs{Account: name()},
 		&model.AccountArgs{Account: name()},
@@ -95,14 +102,17 @@ func (w *twin) anyCall() model.Args {
 		&model.SwapSIMArgs{Account: name(), IMSI: imsi},
 		&model.LookupArgs{IMSI: imsi},
 		&model.CreditControlArgs{
-			Account: oneOf(w, name(), "imsi:"+imsi, "imsi:"+imsi), Kind: oneOf(w, "initial", "update", "termination", "event"),
-			Session: w.random.Uint64N(50), Number: w.random.Uint32N(9), Zone: "world", Services: use, Made: w.book.Now().Unix() - oneOf[int64](w, 0, 0, 0, 1, 4000), Kept: 300,
+			Account: oneOf(w, name(), "imsi:"+imsi, "imsi:"+imsi), Kind: oneOf(w, "initial", "update", "termination", "event"), IMSI: oneOf(w, "", imsi),
+			Session: w.random.Uint64N(oneOf[uint64](w, 2, 50)), Number: w.random.Uint32N(9), Zone: "world", Services: use, Made: w.book.Now().Unix() - oneOf[int64](w, 0, 0, 0, 1, 4000), Kept: 300,
 		},
 	)
 }
 
 func (w *twin) call(args model.Args) {
-	ran := w.book.Call(args.Method(), args)
+	if w.random.IntN(20) == 0 {
+		w.ledger.Caller = oneOf(w, "network", "network-2")
+	}
+	ran := w.book.CallAs(w.ledger.Caller, args.Method(), args)
 	got := model.Answer{Outcome: ran.Outcome, Reason: ran.Reason, Reply: model.NewReply(args.Method(), w.ledger.Version())}
 	ran.Reply.Decode(got.Reply)
 	if want := w.ledger.Apply(w.book.Now(), args); !got.Equal(want) {

@@ -17,6 +17,10 @@ func release120(t *testing.T) string {
 	return lanternaAt(t, "27c786c7a00de1bf316b1ee544230b87406400ce")
 }
 
+func release130(t *testing.T) string {
+	return lanternaAt(t, "5160a79d0a5a4880a15c4a32f5046b0933c022da")
+}
+
 // lanternaAt returns the folder of Lanterna in a commit.
 func lanternaAt(t *testing.T, commit string) string {
 	if exec.Command("git", "cat-file", "-e", commit+":go.mod").Run() != nil {
@@ -42,6 +46,22 @@ func TestEachVersionReplacesThatOfRelease120AndIsRolledBack(t *testing.T) {
 				t.Errorf("%s changed %v to %v", rules, before, after)
 			}
 		}
+	}
+}
+
+func TestV6ReplacesThatOfRelease130AndIsRolledBack(t *testing.T) {
+	earlier := filepath.Join(release130(t), "v6")
+	book := sdktest.Start(t, earlier)
+	book.Call("open", `{"account": "ada"}`).OK(nil)
+	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: someIMSI}).OK(nil)
+	book.Call("credit_control", fromSIM("", someIMSI, "initial", 0, octets(400, 0))).OK(nil)
+	for number, rules := range []string{"../v6", earlier, "../v6", earlier} {
+		book.Upgrade(rules)
+		book.Call("credit_control", fromSIM("", someIMSI, "update", uint32(1+number), octets(400, 0))).OK(nil)
+	}
+	if got := ada(book).DataUsed; got != 2 {
+		t.Errorf("2000 octets were counted as %d kB", got)
 	}
 }
 

@@ -240,6 +240,9 @@ func (r *recorder) resend() {
 
 func (r *recorder) upgrade(label string) {
 	version := must(model.ParseVersion(label))(r.t)
+	if program(r.t, label).Description().HasParts() && r.machine.Catalog().Level < release.Highest {
+		r.expect(machine.Command{Kind: machine.RaiseLevel, Level: release.Highest}, machine.OK, "")
+	}
 	commands := upgradeCommands(module(r.t, label), r.machine.Catalog().Active().Number)
 	activate := commands[len(commands)-1]
 	for _, c := range commands[:len(commands)-1] {

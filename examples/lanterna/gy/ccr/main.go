@@ -20,6 +20,7 @@ import (
 type options struct {
 	Type       string `arg:"" enum:"initial,update,termination,event" help:"One of ${enum}."`
 	Subscriber string `arg:"" help:"A phone number, without its +, or imsi: and an IMSI."`
+	IMSI       string `name:"imsi" placeholder:"DIGITS" help:"An IMSI to send beside the phone number."`
 	Service    string `arg:"" enum:"data,voice,sms" help:"One of ${enum}, counted in octets, seconds or messages."`
 
 	Session string `required:"" placeholder:"ID" help:"The Session-Id."`
@@ -113,6 +114,7 @@ func (o *options) request() *credit.Request {
 		Session: o.Session, Kind: kinds[o.Type], Number: o.Number, Subscriber: o.Subscriber, Context: service.context,
 		Services: []credit.Service{entry}, WantsReceipt: true,
 	}
+	r.IMSI = o.IMSI
 	if imsi, ok := strings.CutPrefix(o.Subscriber, "imsi:"); ok {
 		r.Subscriber, r.IMSI = "", imsi
 	}

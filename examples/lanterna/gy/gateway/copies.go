@@ -32,7 +32,11 @@ func eventLife(setting time.Duration) time.Duration {
 }
 
 func (x *exchange) id() client.ID {
-	return client.KeyID("gy/" + strconv.FormatUint(uint64(x.request.Number), 10) + "/" + x.request.Session)
+	prefix := "gy/"
+	if x.lightened {
+		prefix = "gy/usage/"
+	}
+	return client.KeyID(prefix + strconv.FormatUint(uint64(x.request.Number), 10) + "/" + x.request.Session)
 }
 
 // chooseLife decides for how long a copy of the request is sure to find its receipt.
@@ -57,15 +61,31 @@ func (x *exchange) chooseLife() (refusal *credit.Answer) {
 	return nil
 }
 
-// otherForms returns the calls that gateways with other settings for events make of the same request.
-func (x *exchange) otherForms() (forms []*tariff.CreditRequest) {
-	if x.request.Kind != credit.Event || x.args.Kept == 0 {
-		return nil
+// plainForm returns a call without the arguments that stored rules of release 1.3.0 lack. That is the call itself if it has none.
+func plainForm(args *tariff.CreditRequest) *tariff.CreditRequest {
+	if args.IMSI == "" && !slices.ContainsFunc(args.Services, func(use tariff.ServiceUse) bool { return use.Others != nil }) {
+		return args
 	}
-	for _, life := range eventLives {
-		form := *x.args
-		if form.Kept = uint32(life / time.Second); form.Kept != x.args.Kept {
-			forms = append(forms, &form)
+	plain := *args
+	plain.IMSI, plain.Services = "", slices.Clone(args.Services)
+	for i := range plain.Services {
+		plain.Services[i].Others = nil
+	}
+	return &plain
+}
+
+// otherForms returns the calls that the same request becomes under other rules, or with another setting for events.
+func (x *exchange) otherForms(tried *tariff.CreditRequest) (forms []*tariff.CreditRequest) {
+	lives := []time.Duration{time.Duration(x.args.Kept) * time.Second}
+	if x.request.Kind == credit.Event && x.args.Kept > 0 {
+		lives = eventLives
+	}
+	for _, args := range slices.Compact([]*tariff.CreditRequest{x.args, plainForm(x.args)}) {
+		for _, life := range lives {
+			form := *args
+			if form.Kept = uint32(life / time.Second); args != tried || form.Kept != tried.Kept {
+				forms = append(forms, &form)
+			}
 		}
 	}
 	return forms
@@ -80,7 +100,7 @@ func (x *exchange) lookFor(forms []*tariff.CreditRequest, reused error) {
 	}
 	x.sent = time.Now()
 	x.cluster.Go(client.Command{Method: method, Args: forms[0], ID: x.id(), Deadline: time.Unix(1, 0), Lifetime: receiptLife}, func(ran client.Answer, err error) {
-		if hasCode(err, protocol.IDReused) || hasCode(err, protocol.DeadlinePassed) {
+		if hasCode(err, protocol.IDReused) || hasCode(err, protocol.DeadlinePassed) || hasCode(err, protocol.BadArguments) {
 			x.lookFor(forms[1:], reused)
 		} else {
 			x.done(ran, err)

@@ -42,6 +42,24 @@ func TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps(t *testing.T) {
 	}
 }
 
+func TestOnlyACopyGets2001UnderAUsedNumber(t *testing.T) {
+	s := newSite(t, release.Highest, 0)
+	report := func(kind credit.Kind, number uint32, made time.Time) uint32 {
+		one := credit.Service{Label: credit.RatingGroup(1), Used: credit.Amount(1, credit.Events)}
+		r := credit.Request{Session: "chat", Kind: kind, Number: number, Subscriber: payer, Context: credit.SMS, Services: []credit.Service{one}, Made: uint32(made.Unix())}
+		s.peer.Send(r.Message(smsc))
+		return (<-s.answers).Result
+	}
+	first := s.Now()
+	report(credit.Initial, 0, first)
+	report(credit.Update, 1, first)
+	s.advance(10 * time.Minute)
+	report(credit.Update, 2, s.Now())
+	if other, copied := report(credit.Update, 0, s.Now()), report(credit.Update, 1, first); other != diam.UnableToComply || copied != diam.Success {
+		t.Errorf("another request got %d, and a copy %d", other, copied)
+	}
+}
+
 func TestEventsAreKeptForAtLeastAsLongAsIsSet(t *testing.T) {
 	for setting, want := range map[time.Duration]time.Duration{
 		5 * time.Minute: 5 * time.Minute, 5*time.Minute + time.Second: 15 * time.Minute, 3 * time.Hour: 4 * time.Hour, 25 * time.Hour: 25 * time.Hour,

@@ -54,6 +54,36 @@ func TestALongUpdateIsChargedOnItsGrant(t *testing.T) {
 	}
 }
 
+func TestALongReportIsChargedOnItsServicesGrantsOrRefused(t *testing.T) {
+	for crowded, result := range map[uint32]uint32{2: diam.Success, 1: diam.UnableToComply} {
+		s := newSession(t, credit.IMS, 7_000_000)
+		s.buyTalk()
+		first, seventh := u32(avp.RatingGroup, 1), u32(avp.ServiceIdentifier, 7)
+		s.send(credit.Initial, 0, entry(first, seventh, wants(11_000)), entry(u32(avp.RatingGroup, 2), wants(1000)))
+		entries := []*diam.AVP{entry(first, seventh, used(11_000))}
+		for service := range uint32(tariff.MaxServices) {
+			entries = append(entries, entry(u32(avp.RatingGroup, crowded), u32(avp.ServiceIdentifier, 100+service), used(1)))
+		}
+		if got, left := s.send(credit.Update, 1, entries...).Result, s.account().Balance; got != result || left != 1_000_000 {
+			t.Errorf("with many services in group %d, it got %d and left %d", crowded, got, left)
+		}
+	}
+}
+
+// The context stands in for a table of rating groups that changes during the session.
+func TestAReportIsChargedInTheUnitOfItsGrantAfterAChange(t *testing.T) {
+	octets := u64(avp.CCTotalOctets, 1e6)
+	for _, counters := range [][]*diam.AVP{{octets}, {octets, u32(avp.CCTime, 600)}} {
+		s := newSession(t, credit.PacketData, 1_000_000)
+		s.send(credit.Initial, 0, entry(group(avp.RequestedServiceUnit)))
+		s.context = credit.IMS
+		s.expect([]uint32{2001, 2001}, credit.Update, 1, entry(group(avp.UsedServiceUnit, counters...)))
+		if a := s.account(); a.Spent != 9750 || a.VoiceUsed != 0 || len(a.Reservations) > 0 {
+			t.Errorf("a megabyte left the account as %+v", a)
+		}
+	}
+}
+
 func TestFewLongRequestsMayWait(t *testing.T) {
 	a, now := admission{limits: Limits{Pending: 64, Wait: time.Minute}}, time.Now()
 	first, second := a.enterLong("pgw", credit.Update, now), a.enterLong("pgw", credit.Update, now)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/tariff"
 )
 
 // A service is one of Lanterna's, as Diameter knows it.
@@ -32,6 +33,7 @@ func UnitOf(name string) (_ credit.Unit, known bool) {
 type rating struct {
 	unit       credit.Unit
 	used, want int64
+	others     []tariff.Count // of a report
 	refusal    string
 }
 
@@ -46,12 +48,18 @@ func (t *Terms) configuredUnit(context string, group uint32) (_ credit.Unit, kno
 
 // rateReport rates a service of a session. Only the configuration chooses the unit, so that a report is read in the unit
 // of its grant whatever else it counts: a packet gateway reports seconds beside its octets, and they are not voice.
+// The rules get the other counters too, in case the grant was made under another configuration.
 func (t *Terms) rateReport(context string, s *credit.Service) rating {
 	unit, known := t.configuredUnit(context, s.Group())
 	if !known {
 		return rating{refusal: noUnit}
 	}
 	r := rating{unit: unit, used: s.Used.Of(unit)}
+	for other := range credit.Unit(len(services)) {
+		if used := s.Used.Of(other); other != unit && s.Used.Names(other) && used <= services[other].most && !s.Used.IsUnclear(other) {
+			r.others = append(r.others, tariff.Count{Service: services[other].name, Used: used})
+		}
+	}
 	switch {
 	case r.used > services[unit].most, s.Used.IsUnclear(unit):
 		r.refusal = badUnits

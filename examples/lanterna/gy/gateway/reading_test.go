@@ -80,11 +80,16 @@ func readings(event bool, own uint32, usage ...counts) (costs []int64) {
 }
 
 func TestEveryAmountIsChargedOrRefused(t *testing.T) {
-	s, random := newSession(t, "", 1e12), rand.New(rand.NewPCG(1, 0))
-	s.send(credit.Initial, 0)
+	var sessions []*session
+	for _, context := range []string{credit.IMS, credit.SMS, credit.PacketData, "32275@3gpp.org"} {
+		s := newSession(t, context, 1e12)
+		s.send(credit.Initial, 0)
+		sessions = append(sessions, s)
+	}
+	random := rand.New(rand.NewPCG(1, 0))
 	for number := range uint32(5000) {
 		which, kind := random.IntN(4), []credit.Kind{credit.Update, credit.Event}[random.IntN(2)]
-		s.context = []string{credit.IMS, credit.SMS, credit.PacketData, "32275@3gpp.org"}[which]
+		s := sessions[which]
 		own, requested, used := append(countCodes[:3:3], 0)[which], someCounts(random), someCounts(random)
 		meant := readings(false, own, used)
 		if kind == credit.Event {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -70,6 +69,9 @@ func (t *Terms) callOf(r *credit.Request) (_ *call, refusal *credit.Answer) {
 		Account: accountOf(r), Kind: r.Kind.String(), Session: SessionNumber(r.Session), Number: r.Number,
 		Zone: t.zoneOf(r.Network), Services: make([]tariff.ServiceUse, 0, len(r.Services)), Made: r.Made,
 	}}
+	if r.Subscriber != "" {
+		c.args.IMSI = r.IMSI
+	}
 	rate := t.rateReport
 	if r.Kind == credit.Event {
 		rate = t.rateEvent
@@ -106,7 +108,7 @@ func (c *call) add(s *credit.Service, r rating) placement {
 		return placement{place: leftOut, refusal: r.refusal}
 	}
 	place := len(c.args.Services)
-	c.args.Services = append(c.args.Services, tariff.ServiceUse{Group: s.Group(), Part: s.Part(), Service: services[r.unit].name, Used: r.used, Want: r.want})
+	c.args.Services = append(c.args.Services, tariff.ServiceUse{Group: s.Group(), Part: s.Part(), Service: services[r.unit].name, Used: r.used, Want: r.want, Others: r.others})
 	// The rules ignore Former. It keeps the arguments the same as those of release 1.2.0's gateway, which may have had a copy.
 	if former := s.FormerGroup(); former != 0 {
 		if c.args.Former == nil {
@@ -115,47 +117,4 @@ func (c *call) add(s *credit.Service, r rating) placement {
 		c.args.Former[place] = former
 	}
 	return placement{unit: r.unit, place: place, refusal: r.refusal}
-}
-
-// condense fits a session's request into as many entries as the rules take. Its usage is charged, and it is granted nothing.
-func (c *call) condense(r *credit.Request) {
-	for i := range c.entries {
-		if r.Services[i].Asks && r.Kind != credit.Termination {
-			c.entries[i].refusal = cmp.Or(c.entries[i].refusal, tooManyServices)
-		}
-	}
-	c.args.Former = nil
-	if c.sum(); len(c.args.Services) <= tariff.MaxServices {
-		return
-	}
-	const aList = 1 // a part that draws on its group's grant, and ends none
-	for i := range c.args.Services {
-		c.args.Services[i].Part = aList
-	}
-	c.sum()
-}
-
-// sum leaves in the arguments one entry for each name and service that has usage, and none that wants anything.
-func (c *call) sum() {
-	var sums []tariff.ServiceUse
-	places, moved := map[tariff.ServiceUse]int{}, make([]int, len(c.args.Services))
-	for i, use := range c.args.Services {
-		if use.Used == 0 {
-			moved[i] = leftOut
-			continue
-		}
-		name := tariff.ServiceUse{Group: use.Group, Part: use.Part, Service: use.Service}
-		if _, found := places[name]; !found {
-			places[name] = len(sums)
-			sums = append(sums, name)
-		}
-		moved[i] = places[name]
-		sums[moved[i]].Used += use.Used
-	}
-	c.args.Services = sums
-	for i, e := range c.entries {
-		if e.place != leftOut {
-			c.entries[i].place = moved[e.place]
-		}
-	}
 }

@@ -89,7 +89,7 @@ var (
 				group(avp.RequestedServiceUnit, u64(avp.CCTotalOctets, 1e6)),
 				group(avp.UsedServiceUnit, u32(avp.CCTime, 30), u64(avp.CCInputOctets, 700), u64(avp.CCOutputOctets, 80)),
 			)),
-			uses: uses{{Service: "data", Used: 780, Want: 1e6}},
+			uses: uses{{Service: "data", Used: 780, Want: 1e6, Others: []tariff.Count{{Service: "voice", Used: 30}}}},
 		},
 		"Kamailio": {
 			wire: request(credit.Update, "ext.01.001.8.32260@3gpp.org", subscription(2, "sip:+44@ims.example.net;user=phone"), entry(

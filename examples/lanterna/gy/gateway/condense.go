@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/tariff"
+)
+
+// fewEntries are too few to be why a command ran out of fuel.
+const fewEntries = 16
+
+// mayLighten reports whether a request that ran out of fuel might not if it were condensed.
+func (x *exchange) mayLighten() bool {
+	return !x.lightened && x.request.Kind != credit.Event && len(x.args.Services) > fewEntries
+}
+
+// condense fits a session's request into as many entries as the rules take. Its usage is charged, and it is granted nothing.
+func (c *call) condense(r *credit.Request) {
+	for i := range c.entries {
+		if r.Services[i].Asks && r.Kind != credit.Termination {
+			c.entries[i].refusal = cmp.Or(c.entries[i].refusal, tooManyServices)
+		}
+	}
+	c.args.Former = nil
+	c.sum()
+	summed := c.groupsToSum()
+	for i := range c.args.Services {
+		if use := &c.args.Services[i]; summed[use.Group] {
+			use.Part = tariff.SumPart
+		}
+	}
+	c.sum()
+}
+
+// groupsToSum chooses as few rating groups as will do, since the rules decline a sum of services that have grants of their own.
+func (c *call) groupsToSum() map[uint32]bool {
+	sizes := map[uint32]int{}
+	for _, use := range c.args.Services {
+		sizes[use.Group]++
+	}
+	chosen, excess := map[uint32]bool{}, len(c.args.Services)-tariff.MaxServices
+	for _, group := range slices.SortedFunc(maps.Keys(sizes), func(a, b uint32) int { return cmp.Or(sizes[b]-sizes[a], cmp.Compare(a, b)) }) {
+		chosen[group] = excess > 0
+		excess -= sizes[group] - 1
+	}
+	return chosen
+}
+
+// sum leaves in the arguments one entry for each name that has usage, and none that wants anything. A rating group has only one service.
+func (c *call) sum() {
+	type name struct {
+		group uint32
+		part  uint64
+	}
+	var sums []tariff.ServiceUse
+	places, moved := map[name]int{}, make([]int, len(c.args.Services))
+	for i, use := range c.args.Services {
+		if !reports(use) {
+			moved[i] = leftOut
+			continue
+		}
+		its := name{use.Group, use.Part}
+		if _, found := places[its]; !found {
+			places[its] = len(sums)
+			sums = append(sums, tariff.ServiceUse{Group: use.Group, Part: use.Part, Service: use.Service})
+		}
+		moved[i] = places[its]
+		addUsage(&sums[moved[i]], use)
+	}
+	c.args.Services = sums
+	for i, e := range c.entries {
+		if e.place != leftOut {
+			c.entries[i].place = moved[e.place]
+		}
+	}
+}
+
+func reports(use tariff.ServiceUse) bool {
+	return use.Used > 0 || slices.ContainsFunc(use.Others, func(other tariff.Count) bool { return other.Used > 0 })
+}
+
+func addUsage(sum *tariff.ServiceUse, use tariff.ServiceUse) {
+	sum.Used += use.Used
+	for _, other := range use.Others {
+		if i := slices.IndexFunc(sum.Others, func(c tariff.Count) bool { return c.Service == other.Service }); i >= 0 {
+			sum.Others[i].Used += other.Used
+		} else {
+			sum.Others = append(sum.Others, other)
+		}
+	}
+}

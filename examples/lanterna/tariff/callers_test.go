@@ -1,0 +1,70 @@
+package tariff_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/sdk/sdktest"
+)
+
+// madeNow returns a request of Ada's, as a gateway would send it.
+func madeNow(book *sdktest.Book, kind string, session uint64, number uint32, entries ...tariff.ServiceUse) tariff.CreditRequest {
+	return tariff.CreditRequest{Account: "ada", Kind: kind, Session: session, Number: number, Services: entries, Made: uint32(book.Now().Unix()), Kept: 300}
+}
+
+func TestNoCopyIsChargedUnderAnotherCallersName(t *testing.T) {
+	for _, count := range []uint64{1, 17, 70} {
+		book := withAda(t, "v1", 9_000_000)
+		var sent []tariff.CreditRequest
+		send := func(r tariff.CreditRequest) {
+			book.CallAs("network", "credit_control", r).OK(nil)
+			sent = append(sent, r)
+		}
+		send(madeNow(book, "initial", 999, 0))
+		for i := range count {
+			send(madeNow(book, "event", i, 0, seconds(0, 1)))
+			send(madeNow(book, "initial", 100+i, 0, seconds(0, 1)))
+			send(madeNow(book, "termination", 100+i, 1, seconds(1, 0)))
+			send(madeNow(book, "update", 200+i, 1, seconds(1, 0))) // of no session
+			send(madeNow(book, "update", 999, uint32(1+i), seconds(1, 0)))
+			book.Advance(time.Second)
+		}
+		rand.New(rand.NewPCG(count, 0)).Shuffle(len(sent), func(i, j int) { sent[i], sent[j] = sent[j], sent[i] })
+		for turn, caller := range []string{"network-2", "network-3"} {
+			book.CallAs(caller, "credit_control", madeNow(book, "event", 500, uint32(turn), seconds(0, 1))).OK(nil)
+			book.CallAs(caller, "credit_control", madeNow(book, "initial", uint64(600+turn), 0, seconds(1, 0))).OK(nil)
+			for _, r := range sent {
+				book.CallAs(caller, "credit_control", r)
+			}
+			book.Advance(time.Second)
+		}
+		if got, want := ada(book).VoiceUsed, int64(4*count+4); got != want {
+			t.Errorf("%d s were charged as %d", want, got)
+		}
+	}
+}
+
+func TestAnotherRequestUnderAUsedNumberIsDeclined(t *testing.T) {
+	book := withAda(t, "v1", 1_000_000)
+	var last tariff.CreditRequest
+	for number, kind := range []string{"initial", "update", "update"} {
+		last = madeNow(book, kind, 7, uint32(number), seconds(1, 0))
+		book.Call("credit_control", last).OK(nil)
+	}
+	book.Advance(370 * time.Second)
+	delayed := madeNow(book, "update", 7, 2, seconds(9, 0))
+	book.Advance(time.Hour)
+	book.Call("credit_control", delayed).Declined("number_reused")
+
+	book.Call("credit_control", madeNow(book, "event", 8, 0, seconds(0, 1))).OK(nil) // so the account has run one as new
+	for _, r := range []tariff.CreditRequest{
+		madeNow(book, "update", 7, 1, seconds(9, 0)),
+		madeNow(book, "update", 7, 2, seconds(9, 0)),
+		undated(madeNow(book, "termination", 7, 2, seconds(9, 0))),
+	} {
+		book.Call("credit_control", r).Declined("number_reused")
+	}
+	book.Call("credit_control", last).OK(credit(0, 994_000, tariff.Grant{}))
+}

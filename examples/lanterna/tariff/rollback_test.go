@@ -1,0 +1,97 @@
+package tariff_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/sdk/sdktest"
+)
+
+// rolledBack returns a book on which Ada has so much money, and v6 has come, begun something, and gone again.
+func rolledBack(t *testing.T, v5 string, money int64, begin func(*sdktest.Book)) *sdktest.Book {
+	book := sdktest.Start(t, v5)
+	book.Upgrade("../v6")
+	book.Call("open", `{"account": "ada"}`).OK(nil)
+	book.Call("topup", tariff.Payment{Account: "ada", Amount: money}).OK(nil)
+	begin(book)
+	if err := book.Rollback(); err != nil {
+		t.Fatal(err)
+	}
+	return book
+}
+
+func giveTenDays(book *sdktest.Book) { book.Job("notice", `{"seconds": 864000}`) }
+
+// That v5 cannot put off the timer, which comes due either while it is active or after v6 has returned.
+func TestATopUpDuringARollbackLastsAYear(t *testing.T) {
+	for _, wait := range []time.Duration{day, 20 * day} {
+		book := rolledBack(t, filepath.Join(release130(t), "v5"), 1_000_000, giveTenDays)
+		book.Advance(wait)
+		book.Call("topup", `{"account": "ada", "amount": 7000000}`).OK(nil)
+		ends := sdktest.Epoch.UTC().Add(max(wait, 10*day) + 366*day).Format(time.DateOnly)
+		book.Upgrade("../v6")
+		book.Advance(400 * day)
+		expectEvents(t, book, ends+" credit_expired 8000000 0")
+	}
+}
+
+func TestAnyUseDuringARollbackPutsOffTheExpiry(t *testing.T) {
+	for method, args := range map[string]string{
+		"charge":         `{"account": "ada", "service": "sms", "units": 1}`,
+		"usage":          `{"account": "ada", "service": "data", "used": 1}`, // which her bundle pays for
+		"credit_control": `{"account": "ada", "kind": "initial"}`,
+		"buy":            `{"account": "ada", "offer": "data-day"}`,
+		"refund":         `{"account": "ada", "amount": 1}`,
+		"transfer":       `{"account": "1", "to": "ada", "amount": 1}`,
+	} {
+		t.Run(method, func(t *testing.T) { outlastsHerNotice(t, "../v5", method, args) })
+	}
+}
+
+func TestUseUnderRelease130PutsOffTheExpiry(t *testing.T) {
+	outlastsHerNotice(t, filepath.Join(release130(t), "v5"), "charge", `{"account": "ada", "service": "sms", "units": 1}`)
+}
+
+func outlastsHerNotice(t *testing.T, v5, method, args string) {
+	book := rolledBack(t, v5, 4_000_000, func(book *sdktest.Book) {
+		book.Call("buy", `{"account": "ada", "offer": "data-day"}`).OK(nil)
+		giveTenDays(book)
+	})
+	book.Call("provision", `{"first": 1, "count": 1}`).OK(nil)
+	book.Call(method, args).OK(nil)
+	before := ada(book).Balance
+	book.Upgrade("../v6")
+	if book.Advance(365 * day); ada(book).Balance != before {
+		t.Errorf("her %d became %d within a year", before, ada(book).Balance)
+	}
+	if book.Advance(11 * day); ada(book).Balance != 0 {
+		t.Error("her credit never expires")
+	}
+}
+
+func TestARollbackAlonePutsOffNoExpiry(t *testing.T) {
+	book := rolledBack(t, "../v5", 1_000_000, giveTenDays)
+	book.Upgrade("../v6")
+	book.Advance(10 * day)
+	expectEvents(t, book, "2030-01-17 credit_expired 1000000 0")
+}
+
+func TestARenewalDuringARollbackPaysThePriceOfItsTime(t *testing.T) {
+	book := rolledBack(t, "../v5", 40_000_000, func(book *sdktest.Book) {
+		book.Call("subscribe", `{"account": "ada", "offer": "data-month"}`).OK(nil)
+	})
+	book.Advance(40 * day)
+	book.Upgrade("../v7")
+	book.Advance(30 * day)
+	expectEvents(t, book, "2030-01-07 renewed 8000000 34000000", "2030-02-06 renewed 8000000 26000000", "2030-03-08 renewed 8500000 17500000")
+}
+
+func TestASessionByIMSIOutlastsARollback(t *testing.T) {
+	book := rolledBack(t, "../v5", 1_000_000, func(book *sdktest.Book) {
+		book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: someIMSI}).OK(nil)
+		book.Call("credit_control", fromSIM("", someIMSI, "initial", 0, seconds(0, 60))).OK(nil)
+	})
+	book.Call("credit_control", fromSIM("", someIMSI, "termination", 1, seconds(60, 0))).OK(credit(70_001, 929_999, tariff.Grant{}))
+}
