@@ -14,10 +14,12 @@ type Margin struct {
 	Reboot map[string]Effect `json:"reboot"`
 
 	// Counted has, by name, the voters and learners that can count towards a majority now: they are in reach, they serve,
-	// and their disks do not hang. Releases before 1.4.0 leave out this field and the next two.
+	// and their disks do not hang. Releases before 1.4.0 leave out this field and those after it.
 	Counted map[string]Counted `json:"counted,omitempty"`
 	// Hung names those that serve, but count for nothing, since their disks hang.
 	Hung []string `json:"hung_disks,omitempty"`
+	// DisksFull says that every call is refused as disk_full.
+	DisksFull bool `json:"disks_full,omitempty"`
 	// Batch is the last that this voter has released.
 	Batch uint64 `json:"batch,omitempty"`
 }

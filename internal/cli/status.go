@@ -25,7 +25,7 @@ type statusCommand struct {
 func (*statusCommand) Help() string {
 	return `It asks every replica, and needs no majority. It prints what they say, and then fails unless one of them serves, which takes a majority. A script that needs them all to serve passes --wait.
 
-It says how many more voters can fail, and warns of any restart that would pause or stop the cluster. A voter counts only while it serves, its disk does not hang, and it reaches enough of the others. A script asks with --may-restart, which first has every disk save a ping.
+It says how many more voters can fail, and warns of any restart that would pause or stop the cluster. A voter counts only while it serves, its disk neither hangs nor is full, and it reaches enough of the others. A script asks with --may-restart, which first has every disk save a ping.
 
 Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Any learner follows, and then the observers, as the tree in which they are fed.
 
@@ -67,9 +67,12 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 	return members.checkRestart(c.MayRestart)
 }
 
-// outage is nil if a member serves, or hears from a voter that does. None can without a majority.
+// outage is nil if the disks have room, and a member serves, or hears from a voter that does. None can without a majority.
 // One that has withdrawn hears nothing, whatever release 1.2.0 says of its peers.
 func (r roster) outage() error {
+	if slices.ContainsFunc(r.serving(), func(m member) bool { return m.Status.Margin != nil && m.Status.Margin.DisksFull }) {
+		return errors.New("every call is refused, since the voters' disks are full. Do what the alarms say")
+	}
 	for _, m := range r {
 		if m.is(status.Serving) || m.votes() && slices.ContainsFunc(m.Status.Peers, r.servesUnasked) {
 			return nil

@@ -16,7 +16,9 @@ const hungSync, longestSync = time.Second, 10 * time.Second
 
 // counting returns the voters and learners that would attest a new batch: they are in reach, they serve, and their disks do not hang.
 // Serving alone does not show that, since a replica also releases batches that only others have saved.
-// It also returns those that fail only by their disks.
+// One whose disk is exhausted is left out too, since calls are refused as soon as the majority needs it. If they already are, it counts,
+// so that the voters can move to larger disks.
+// It also returns those that fail only because their disks hang.
 func (r *voting) counting() (counted, hung consensus.Set) {
 	limit := min(hungSync+2*r.quorumSync(), longestSync)
 	sort := func(member int, serves bool, report *members.Report) {
@@ -24,6 +26,7 @@ func (r *voting) counting() (counted, hung consensus.Set) {
 		case !serves:
 		case report.SlowDisk && report.Sync > limit:
 			hung = hung.With(member)
+		case report.Disk.Exhausted() && !r.advice.DisksFull():
 		default:
 			counted = counted.With(member)
 		}

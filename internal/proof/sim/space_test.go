@@ -133,6 +133,23 @@ func TestARestartOfAShortVoterLiftsNoCeiling(t *testing.T) {
 	}
 }
 
+func TestAVoterWhoseDiskIsExhaustedIsNoSpare(t *testing.T) {
+	inClub(t, func(c club) {
+		volumes, full := c.mountVolumes(), c.machines[c.lastLeader%3+1]
+		third := c.machines[full.voter%3+1]
+		volumes[full] = volume{total: 1 << 20, others: 1 << 20}
+		c.runFor(time.Second)
+		if m := c.status().Margin; m.Spare != 0 || m.DisksFull || m.Restart[third.who.Name] == status.Serves || m.Restart[full.who.Name] != status.Serves {
+			t.Errorf("with one disk full, the margin is %+v", m)
+		}
+		volumes[third] = volumes[full]
+		c.runFor(time.Second)
+		if m := c.status().Margin; m.Spare != 0 || !m.DisksFull || m.Restart[full.who.Name] == status.Serves {
+			t.Errorf("while every call is refused, the margin is %+v", m)
+		}
+	})
+}
+
 func TestReceiptsExpireOnFullDisks(t *testing.T) {
 	inClub(t, func(c club) {
 		volumes := c.mountVolumes()
