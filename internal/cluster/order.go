@@ -10,17 +10,43 @@ import (
 	"example.com/rulebook/api/voters"
 )
 
+// Signed is a signature, with the certificate of its key.
+type Signed struct{ Certificate, Signature []byte }
+
 // Sign returns an order with the holder's certificate and signature.
-func (c *Credentials) Sign(o voters.Order) (_ voters.Order, err error) {
-	digest := sha256.Sum256(c.wording(o))
-	o.Certificate = c.pair.Leaf.Raw
-	o.Signature, err = c.pair.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest[:], crypto.SHA256)
+func (c *Credentials) Sign(o voters.Order) (voters.Order, error) {
+	signed, err := c.sign(c.wording(o))
+	o.Certificate, o.Signature = signed.Certificate, signed.Signature
 	return o, err
 }
 
 // Signer names the operator of this cluster that signed an order.
 func (c *Credentials) Signer(o voters.Order) (name string, err error) {
-	cert, err := x509.ParseCertificate(o.Certificate)
+	return c.signer(c.wording(o), Signed{o.Certificate, o.Signature}, Operator)
+}
+
+// Affirm signs a voter's statement, for another replica to pass on.
+func (c *Credentials) Affirm(statement string) (Signed, error) {
+	return c.sign(c.affirmation(statement))
+}
+
+// Affirmer names the holder of a voter's key of this cluster that signed a statement.
+func (c *Credentials) Affirmer(statement string, s Signed) (name string, err error) {
+	return c.signer(c.affirmation(statement), s, Voter)
+}
+
+func (c *Credentials) affirmation(statement string) []byte {
+	return fmt.Appendf(nil, "rulebook statement: %q in cluster %q", statement, c.File.ID)
+}
+
+func (c *Credentials) sign(text []byte) (Signed, error) {
+	digest := sha256.Sum256(text)
+	signature, err := c.pair.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest[:], crypto.SHA256)
+	return Signed{c.pair.Leaf.Raw, signature}, err
+}
+
+func (c *Credentials) signer(text []byte, s Signed, role Role) (name string, err error) {
+	cert, err := x509.ParseCertificate(s.Certificate)
 	if err != nil {
 		return "", err
 	}
@@ -30,10 +56,10 @@ func (c *Credentials) Signer(o voters.Order) (name string, err error) {
 	signer, err := c.holder(cert)
 	if err != nil {
 		return "", err
-	} else if signer.Role != Operator {
-		return "", fmt.Errorf("%s has the role %s, and is not an operator", signer.Name, signer.Role)
+	} else if signer.Role != role {
+		return "", fmt.Errorf("%s has the role %s, and not %s", signer.Name, signer.Role, role)
 	}
-	return signer.Name, cert.CheckSignature(x509.ECDSAWithSHA256, c.wording(o), o.Signature)
+	return signer.Name, cert.CheckSignature(x509.ECDSAWithSHA256, text, s.Signature)
 }
 
 // A new authority voids every order that was signed under the old one. So each certificate that is issued for a

@@ -28,6 +28,8 @@ func (r *voting) obstacle() *Unserved {
 	case !quorate && r.vacantFor > 0 && r.raft.Quorum().Pardoned().Spare(r.voice) >= 0:
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: %s was excused while away, and does not count until a majority of the others has readmitted it. "+
 			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", "), eachOf(r.excused())))
+	case !quorate && len(silent) > 0 && r.raft.Standing() == consensus.Blank && r.raft.Leader() == 0 && r.roster.AnyServing():
+		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: its disk is empty, so a second voter must confirm the leader. Check the network between them", strings.Join(silent, ", ")))
 	case !quorate && len(silent) > 0 && (r.vacantFor > 0 || !r.chase.caughtUp):
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks, or this is the first start. "+
 			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))

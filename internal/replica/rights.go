@@ -94,14 +94,13 @@ func (r *Replica) unconfirmedAlarm() string {
 
 func (r *voting) wouldFollow(member int) bool { return member == r.raft.Leader() || r.mayLead(member) }
 
-// mayLead is more than entitled on a blank disk, whose list may name voters that were removed long ago. No quorum elects a leader
-// without a second disk that is not blank, so it waits for one that would follow this member. An override goes to any member's log.
+// mayLead is more than entitled on a blank disk: see seconding.go. An override goes to any member's log.
 func (r *voting) mayLead(member int) bool {
 	switch r.raft.Standing() {
 	case consensus.Vouched, consensus.Doubted:
 		return true
 	case consensus.Blank:
-		return r.entitled(member) && (r.roster.Seconded(member) || r.mayHaveOneVoter())
+		return r.entitled(member) && (r.seconded(member) || r.mayHaveOneVoter())
 	}
 	return r.entitled(member)
 }
