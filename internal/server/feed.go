@@ -113,10 +113,10 @@ func lastLine(m feed.Mark, why *api.Refusal) []byte {
 }
 
 func feedRequest(u *url.URL) (*api.FeedRequest, *api.Refusal) {
-	query, malformed := url.ParseQuery(u.RawQuery)
+	query := u.Query()
 	after, badAfter := strconv.ParseUint(query.Get("after"), 10, 64)
 	until, badUntil := strconv.ParseUint(cmp.Or(query.Get("until"), "0"), 10, 64)
-	if malformed != nil || query.Has("after") && badAfter != nil || badUntil != nil {
+	if query.Has("after") && badAfter != nil || badUntil != nil {
 		return nil, refuse(api.CodeBadRequest, "after and until are whole numbers, as in /v1/feed?after=81")
 	}
 	for name := range query {

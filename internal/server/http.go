@@ -61,7 +61,7 @@ func (s *Server) newHTTP() *http.Server {
 	origins.SetDenyHandler(endpoint(func(*http.Request) (any, *api.Refusal) {
 		return nil, refuse(api.CodeForbidden, "a page from another site may not call methods")
 	}))
-	handler := origins.Handler(s.gateHTTP(http.MaxBytesHandler(mux, api.MaxMessageBytes)))
+	handler := origins.Handler(s.gateHTTP(http.MaxBytesHandler(wellQueried(mux), api.MaxMessageBytes)))
 	if s.credentials == nil {
 		handler = OnlyAsLoopback(handler)
 	}
@@ -74,6 +74,18 @@ func (s *Server) newHTTP() *http.Server {
 		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		ConnContext:    func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 	}
+}
+
+// wellQueried refuses a malformed query, of which url.URL.Query would drop a part in silence.
+func wellQueried(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
+			refusal := refuse(api.CodeBadRequest, "the query is malformed (%v): in a value, write ; as %%3B and %% as %%25", err)
+			endpoint(func(*http.Request) (any, *api.Refusal) { return nil, refusal }).ServeHTTP(w, r)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // paced has each request wait for its turn. Over HTTP/1 it first pays as the reader of an HTTP/2 connection has done already.

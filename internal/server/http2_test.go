@@ -56,6 +56,9 @@ func TestJSONOverEitherVersionOfHTTP(t *testing.T) {
 			c.want(t, `400 ...byte order mark of UTF-8`, "POST /v1/call/add", "\uFEFF{}")
 			c.want(t, `400 ...byte order mark of UTF-16`, "POST /v1/call/add", "\xff\xfe{\x00}\x00")
 			c.want(t, `400 ...0xeb, which is not UTF-8`, "POST /v1/call/add", "{\"account\": \"zo\xeb\"}")
+			for _, request := range []string{"GET /v1/describe?version=7%", "GET /v1/sheets/rates?version=7;x", "GET /v1/feed?key=a;b", "POST /v1/call/add?integers=strings;"} {
+				c.want(t, `400 ...the query is malformed`, request, ``)
+			}
 			c.want(t, `200 ...<title>Rulebook`, "GET /", ``)
 		}
 	}
