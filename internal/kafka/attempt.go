@@ -79,7 +79,7 @@ func (e *Exporter) connect(more ...kgo.Opt) (*kgo.Client, error) {
 func (e *Exporter) attempt(ctx context.Context) (err error) {
 	a := &attempt{Exporter: e, room: semaphore.NewWeighted(mostBytes)}
 	// The producer is idempotent, and waits for all in-sync replicas, by default.
-	a.kafka, err = e.connect(kgo.WithHooks(&a.gate), kgo.RecordPartitioner(e.partitioner()), kgo.MaxBufferedRecords(math.MaxInt32),
+	a.kafka, err = e.connect(kgo.WithHooks(&a.gate), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.MaxBufferedRecords(math.MaxInt32),
 		kgo.RecordRetries(0), kgo.AllowIdempotentProduceCancellation(), kgo.StopProducerOnDataLossDetected())
 	if err != nil {
 		return err
@@ -122,14 +122,6 @@ func (e *Exporter) attempt(ctx context.Context) (err error) {
 
 var errUnacknowledged = errors.New("it stopped before the brokers had acknowledged everything; the next run sends that again")
 
-// partitioner is the client's default, but for the number of partitions that a key may go to.
-func (e *Exporter) partitioner() kgo.Partitioner {
-	usual := kgo.StickyKeyPartitioner(nil).ForTopic(e.Topic)
-	return kgo.UniformBytesPartitioner(64<<10, true, true, func(key []byte, partitions int) int {
-		return usual.Partition(&kgo.Record{Key: key}, min(partitions, e.spread))
-	})
-}
-
 // read encodes the source's parts until ctx ends.
 func (a *attempt) read(ctx context.Context, query client.FeedQuery, deliveries chan<- *delivery) error {
 	for {
@@ -166,6 +158,9 @@ func (a *attempt) read(ctx context.Context, query client.FeedQuery, deliveries c
 func (a *attempt) deliver(ctx context.Context, deliveries <-chan *delivery) (err error) {
 	var saved cursor
 	settle := func() error {
+		if err := a.checkCovered(ctx); err != nil {
+			return err
+		}
 		if err := a.checkEnds(ctx); err != nil || a.at.Mark == saved.Mark || a.began.History == "" {
 			return err
 		}
@@ -226,6 +221,7 @@ func (a *attempt) send(ctx context.Context, records []*kgo.Record) error {
 	if a.keptFor > 0 && time.Since(records[0].Timestamp) > a.keptFor {
 		a.warnOnce(fmt.Sprintf("it sends writes that are older than the retention.ms of topic %s, so the brokers may drop them unread: raise that until the consumers have them", a.Topic))
 	}
+	a.chain(records)
 	rest := records
 	if !a.routed {
 		// Until it knows the partitions, the client keeps records aside, and then queues them while it already sends.

@@ -150,8 +150,17 @@ func (a *attempt) spans(ctx context.Context, topic string) (map[int32]span, erro
 
 // fetch returns each partition's first record at or after an offset, which must lie within its span.
 func (a *attempt) fetch(ctx context.Context, topic string, offsets map[int32]int64) (map[int32]*kgo.Record, error) {
+	records := map[int32]*kgo.Record{}
+	return records, a.scan(ctx, topic, offsets, func(r *kgo.Record) bool {
+		records[r.Partition] = r
+		return false
+	})
+}
+
+// scan gives take each partition's records from an offset on, until it wants no more of that partition's.
+func (a *attempt) scan(ctx context.Context, topic string, offsets map[int32]int64, take func(*kgo.Record) (more bool)) error {
 	if len(offsets) == 0 {
-		return nil, nil
+		return nil
 	}
 	wanted := map[int32]kgo.Offset{}
 	for partition, offset := range offsets {
@@ -160,21 +169,20 @@ func (a *attempt) fetch(ctx context.Context, topic string, offsets map[int32]int
 	consumer, err := a.connect(kgo.SeedBrokers(a.running...), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{topic: wanted}),
 		kgo.ConsumeResetOffset(kgo.NoResetOffset()), kgo.KeepControlRecords(), kgo.FetchMaxWait(leastPause))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer consumer.Close()
-	records := map[int32]*kgo.Record{}
-	for len(records) < len(offsets) {
+	for done := (map[int32]bool{}); len(done) < len(offsets); {
 		fetched := consumer.PollFetches(ctx)
 		if err := fetched.Err(); err != nil {
-			return nil, fromBrokers("reading topic %s: %w", topic, err)
+			return fromBrokers("reading topic %s: %w", topic, err)
 		}
 		for r := range fetched.RecordsAll() {
-			if records[r.Partition] == nil {
-				records[r.Partition] = r
+			if !done[r.Partition] && !take(r) {
+				done[r.Partition] = true
 				consumer.PauseFetchPartitions(map[string][]int32{topic: {r.Partition}})
 			}
 		}
 	}
-	return records, nil
+	return nil
 }

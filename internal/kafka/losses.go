@@ -23,16 +23,18 @@ type loss struct {
 
 // noteOffsets makes witnesses of a round's last records. It fails if an offset has been used again.
 func (a *attempt) noteOffsets(records []*kgo.Record) error {
-	latest := map[int32]*kgo.Record{}
+	latest, covered := map[int32]*kgo.Record{}, map[int32][]witness{}
 	for _, r := range records {
 		earlier, known := a.at.Last[r.Partition]
 		if before := latest[r.Partition]; before != nil {
-			earlier.Offset, known = before.Offset, true
+			earlier, known = witness{before.Offset, header(before, "order")}, true
 		}
 		if known && r.Offset <= earlier.Offset {
-			a.cuts[r.Partition] = r.Offset
-			a.tellOvertaken()
+			a.noteCut(r.Partition, r.Offset)
 			return fromBrokers("partition %d had reached offset %d, and put write %s at %d", r.Partition, earlier.Offset, header(r, "id"), r.Offset)
+		}
+		if known && r.Offset > earlier.Offset+1 {
+			covered[r.Partition] = append(covered[r.Partition], earlier)
 		}
 		latest[r.Partition] = r
 	}
@@ -41,8 +43,23 @@ func (a *attempt) noteOffsets(records []*kgo.Record) error {
 	for partition, r := range latest {
 		last[partition] = witness{r.Offset, header(r, "order")}
 	}
+	for partition, more := range covered {
+		a.covered[partition] = append(a.covered[partition], more...)
+	}
 	a.at.Last = last
 	return nil
+}
+
+// noteCut takes an offset from which a partition lost its records, before the exporter wrote to it again.
+func (a *attempt) noteCut(partition int32, offset int64) {
+	if earlier, known := a.cuts[partition]; !known || offset < earlier {
+		a.cuts[partition] = offset
+	}
+	a.tellOvertaken()
+}
+
+func (a *attempt) tellUnreadable() {
+	a.warnOnce(fmt.Sprintf("it goes by the length of topic %s alone, and would miss a loss that another producer has filled up: allow it Read there", a.Topic))
 }
 
 // checkEnds fails if a partition ends before its witness. That is cheap, and is enough while no connection has failed.
@@ -81,7 +98,7 @@ func (a *attempt) findLoss(ctx context.Context, c cursor) (lost *loss, err error
 	}
 	records, err := a.fetch(ctx, a.Topic, nearest)
 	if errors.Is(err, kerr.TopicAuthorizationFailed) {
-		a.warnOnce(fmt.Sprintf("it goes by the length of topic %s alone, and would miss a loss that another producer has filled up: allow it Read there", a.Topic))
+		a.tellUnreadable()
 	} else if err != nil {
 		return nil, err
 	}
@@ -101,6 +118,9 @@ func (a *attempt) findLoss(ctx context.Context, c cursor) (lost *loss, err error
 
 // rewind moves the exporter's place back to a cursor of its series that is still true, if the brokers have lost records.
 func (a *attempt) rewind(ctx context.Context) error {
+	if err := a.checkCovered(ctx); err != nil {
+		return err
+	}
 	lost, err := a.findLoss(ctx, a.at)
 	if err != nil {
 		return err
@@ -130,7 +150,7 @@ func (a *attempt) rewind(ctx context.Context) error {
 }
 
 func (a *attempt) tellOvertaken() {
-	a.Log.Error("a later write may have reached the topic before the lost ones, so a consumer that keeps only each key's highest order would drop those: have it go by their id")
+	a.Log.Error("a later write may have reached the topic before the lost ones, so a consumer that does not check the follows header would drop those: have it go by their id")
 }
 
 // findTrueCursor looks ever further back. It begins with the run's own cursors, since their topic may have lost them, or have another exporter's in their place.

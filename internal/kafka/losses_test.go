@@ -2,7 +2,9 @@ package kafka
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +14,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"example.com/rulebook/client"
 )
 
 const sentAgain = "have lost writes that they had acknowledged, so those are sent again"
@@ -141,18 +145,7 @@ func TestAWriteThatOvertakesALossIsNamed(t *testing.T) {
 	b := newRig(t)
 	b.start(b.exporter())
 	b.deliver(10)
-	id := b.broker.TopicInfo("charges").TopicID
-	b.broker.ControlKey(int16(kmsg.Produce), func(r kmsg.Request) (kmsg.Response, error, bool) {
-		asked := r.(*kmsg.ProduceRequest).Topics[0]
-		if asked.TopicID != id {
-			return nil, nil, false
-		}
-		answer := r.ResponseKind().(*kmsg.ProduceResponse)
-		taken := kmsg.NewProduceResponseTopicPartition()
-		taken.BaseOffset = 5
-		answer.Topics = []kmsg.ProduceResponseTopic{{Topic: asked.Topic, TopicID: asked.TopicID, Partitions: []kmsg.ProduceResponseTopicPartition{taken}}}
-		return answer, nil, true
-	})
+	b.pretendToTake(5)
 	b.deliver(11)
 	if repeats := b.wantWrites(11); repeats < 5 || !b.said("a later write may have reached the topic before the lost ones") {
 		t.Errorf("it sent %d writes again, or did not warn the consumers", repeats)
@@ -225,4 +218,51 @@ func TestWithoutLeaveToReadItGoesByTheTopicsLength(t *testing.T) {
 	if b.wantWrites(25); !b.said("allow it Read") {
 		t.Error("it did not say what it cannot see")
 	}
+}
+
+// The broker acknowledges writes 11 to 15 and keeps none. Another producer takes their offsets, so write 16 overtakes them unseen.
+func TestAConsumerGetsLostWritesThatWereHiddenAndOvertaken(t *testing.T) {
+	b := newRig(t)
+	e := b.exporter()
+	var fill sync.Once
+	e.OnDelivered = func(p *client.FeedPart, _ time.Duration) {
+		if p.Through == 15 {
+			fill.Do(func() { b.addStrangers(6) })
+		}
+		b.through.Store(p.Through)
+	}
+	b.start(e)
+	b.deliver(10)
+	b.pretendToTake(10)
+	b.deliver(15)
+	// A broker that has lost its memory of the producer too takes any sequence number. This one is given the one that it expects.
+	id := b.broker.TopicInfo("charges").TopicID
+	b.broker.ControlKey(int16(kmsg.Produce), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		if asked := r.(*kmsg.ProduceRequest).Topics[0]; asked.TopicID == id {
+			const checksumAt, sequenceAt = 17, 53
+			batch := asked.Partitions[0].Records
+			binary.BigEndian.PutUint32(batch[sequenceAt:], 10)
+			binary.BigEndian.PutUint32(batch[checksumAt:], crc32.Checksum(batch[checksumAt+4:], crc32.MakeTable(crc32.Castagnoli)))
+			b.broker.DropControl()
+		}
+		return nil, nil, false
+	})
+	b.deliver(16)
+	b.wantWrites(16)
+}
+
+// pretendToTake has the broker say that it has put the next writes at an offset, and keep none.
+func (b *rig) pretendToTake(offset int64) {
+	id := b.broker.TopicInfo("charges").TopicID
+	b.broker.ControlKey(int16(kmsg.Produce), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		asked := r.(*kmsg.ProduceRequest).Topics[0]
+		if asked.TopicID != id {
+			return nil, nil, false
+		}
+		answer := r.ResponseKind().(*kmsg.ProduceResponse)
+		taken := kmsg.NewProduceResponseTopicPartition()
+		taken.BaseOffset = offset
+		answer.Topics = []kmsg.ProduceResponseTopic{{Topic: asked.Topic, TopicID: asked.TopicID, Partitions: []kmsg.ProduceResponseTopicPartition{taken}}}
+		return answer, nil, true
+	})
 }

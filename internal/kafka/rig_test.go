@@ -216,7 +216,7 @@ func (b *rig) wantWrites(last uint64) (repeats int) {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Minute)
 	defer cancel()
-	highest, taken := map[string]string{}, map[string]bool{}
+	highest, reached, taken := map[string]string{}, map[int32]string{}, map[string]bool{}
 	lacks := func(first uint64) (missing []uint64) {
 		for index := first; index <= last; index++ {
 			if !taken[fmt.Sprint("h:", index)] {
@@ -227,6 +227,10 @@ func (b *rig) wantWrites(last uint64) (repeats int) {
 	}
 	for consumer := b.client(kgo.ConsumeTopics("charges")); len(lacks(last+1-b.accounts)) > 0 && ctx.Err() == nil; {
 		for r := range consumer.PollFetches(ctx).RecordsAll() {
+			if header(r, "follows") > reached[r.Partition] {
+				continue
+			}
+			reached[r.Partition] = max(reached[r.Partition], header(r, "order"))
 			if order := header(r, "order"); order > highest[string(r.Key)] {
 				highest[string(r.Key)], taken[header(r, "id")] = order, true
 			} else if order != "" {

@@ -65,7 +65,7 @@ func delivered(ts *testscript.TestScript, _ bool, args []string) {
 			ts.Fatalf("only %d of %d writes were delivered", len(lines), len(want))
 		}
 		for _, r := range fetched.Records() {
-			if len(r.Headers) >= 4 {
+			if len(r.Headers) > 2 && r.Headers[2].Key == "piece" {
 				n, of, _ := strings.Cut(string(r.Headers[2].Value), "/")
 				if n == "1" {
 					pieces[r.Partition] = nil
