@@ -55,11 +55,16 @@ func (c *Client) considerMoving(now time.Time) {
 		*at = now.Add(jitter(moveEvery))
 		return true
 	}
-	l, home := c.current, c.preferred[0]
+	l, home, idle := c.current, c.preferred[0], c.waits.idle(now)
+	anyTime := func(time.Duration) bool { return true }
+	fastEnough := c.waits.matchedBy
+	if idle { // Each ping that is answered grows the log, so it goes home at the first, and compares no others.
+		fastEnough = anyTime
+	}
 	switch {
 	case l.elsewhere != nil && due(&c.followAt):
 		if best := slices.IndexFunc(c.preferred, func(r Replica) bool { return slices.Contains(l.elsewhere, r.Name) }); best >= 0 {
-			go c.tryMove(l, c.preferred[best], func(time.Duration) bool { return true })
+			go c.tryMove(l, c.preferred[best], anyTime)
 		}
 	case c.waits.grown(now) && due(&c.compareAt):
 		if standbys := c.standbys(); len(standbys) > 0 {
@@ -67,16 +72,16 @@ func (c *Client) considerMoving(now time.Time) {
 		}
 	case l.replica == home || !due(&c.returnAt):
 	case l.replica.Site == home.Site:
-		go c.tryMove(l, home, c.waits.matchedBy)
+		go c.tryMove(l, home, fastEnough)
 	default:
 		abroad := slices.IndexFunc(c.preferred, func(r Replica) bool { return r.Site != home.Site })
 		if abroad < 0 { // its replica has been removed
 			abroad = len(c.preferred)
 		}
-		go c.tryMove(l, c.preferred[rand.N(abroad)], c.waits.matchedBy)
+		go c.tryMove(l, c.preferred[rand.N(abroad)], fastEnough)
 		// The site that won the search need not be the nearest.
 		for _, r := range c.standbys() {
-			if r.Site != home.Site && r.Site != l.replica.Site {
+			if !idle && r.Site != home.Site && r.Site != l.replica.Site {
 				go c.tryMove(l, r, func(ping time.Duration) bool { return ping+margin/3 < c.waits.lately() })
 			}
 		}
