@@ -25,6 +25,8 @@ func (r *voting) obstacle() *Unserved {
 	case heard < majority:
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("reaches only %d of %d voters, and waits for %s; try another replica",
 			heard, r.roster.Voters(), strings.Join(silent, ", ")))
+	case r.changeIsStuck():
+		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: %s", strings.Join(silent, ", "), stuckChange))
 	case !quorate && r.vacantFor > 0 && r.raft.Quorum().Pardoned().Spare(r.voice) >= 0:
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: %s was excused while away, and does not count until a majority of the others has readmitted it. "+
 			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", "), eachOf(r.excused())))
@@ -60,6 +62,19 @@ func (r *voting) obstacle() *Unserved {
 		return r.unserved(protocol.Joining, "is catching up; try another replica")
 	}
 	return nil
+}
+
+const stuckChange = "a change of voters is under way, and needs a majority both before and after it. Start the missing ones, or see `rulebook salvage --help`"
+
+// changeIsStuck reports whether the voters in reach would be a majority, but for a change that has yet to be committed.
+func (r *voting) changeIsStuck() bool {
+	present := consensus.Set(0).With(r.Self)
+	for member := range r.roster.Following() {
+		present = present.With(member)
+	}
+	silent := len(r.roster.Silent())
+	return r.raft.Changing() && r.vacantFor > 0 && r.roster.Matches(r.raft.Quorum().Voters()) && !r.roster.AnyServing() &&
+		r.roster.Voters()-silent >= r.roster.Majority() && !r.Majority(present)
 }
 
 // shunned names the voters within reach whose votes this one cannot have, since they follow a rival history.
