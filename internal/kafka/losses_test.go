@@ -266,3 +266,15 @@ func (b *rig) pretendToTake(offset int64) {
 		return answer, nil, true
 	})
 }
+
+// A second exporter has not yet noticed the loss, so its next write arrives before the lost ones are sent again.
+func TestAWriteThatOvertakesAResendHidesNoEarlierOne(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(11))
+	overtaking := b.records(11)[10]
+	overtaking.Context = nil
+	b.setBackWrites(5)
+	must(t, b.client().ProduceSync(t.Context(), overtaking).FirstErr())
+	must(t, b.runThrough(12))
+	b.wantWrites(12)
+}

@@ -28,18 +28,3 @@ func TestOrderRisesAcrossAnOverrideWithASlowClock(t *testing.T) {
 		})
 	}
 }
-
-// A second exporter has not yet noticed the loss, so its next write arrives before the lost ones are sent again.
-func TestAWriteThatOvertakesAResendHidesNoEarlierOne(t *testing.T) {
-	if known.Bug(t, `missed \[6 7 8 9 10\]`) {
-		return
-	}
-	b := newRig(t)
-	must(t, b.runThrough(11))
-	overtaking := b.records(11)[10]
-	overtaking.Context = nil
-	b.setBackWrites(5)
-	must(t, b.client().ProduceSync(t.Context(), overtaking).FirstErr())
-	must(t, b.runThrough(12))
-	b.wantWrites(12)
-}
