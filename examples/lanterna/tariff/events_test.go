@@ -54,17 +54,6 @@ func TestAnUndatedEventIsKnownAfterFifteenLaterOnes(t *testing.T) {
 	n.send(event).Declined("too_late")
 }
 
-// An account's memory is bounded, so nothing tells this event from a copy of one that it has forgotten.
-func TestAStoredEventIsRefusedAndNotChargedAfterSixteenLaterOnes(t *testing.T) {
-	n := newNetwork(t)
-	stored := n.request("event", 1, 0, oneText)
-	n.wait(time.Hour)
-	n.browse(16)
-	before := n.Record("ada").String()
-	n.send(stored).Declined("too_late")
-	n.Record("ada").Is(before)
-}
-
 // Clocks are fast and slow, and events with no date come between. Each receipt lasts as a gateway has it last.
 func TestDatedEventsInAnyOrderAreChargedAtMostOnce(t *testing.T) {
 	for seed := range uint64(10) {

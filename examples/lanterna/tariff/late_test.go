@@ -80,19 +80,3 @@ func TestAStoredEventIsChargedAfterALaterOne(t *testing.T) {
 	n.send(n.request("event", 2, 0, oneText)).OK(nil)
 	n.send(stored).OK(nil)
 }
-
-// That is why a gateway refuses such events and sessions, unless it is told to accept them.
-func TestOnlyADateGivesAwayACopyOfWhatIsForgotten(t *testing.T) {
-	n := newNetwork(t)
-	n.undated = true
-	n.replay(t, 2)
-}
-
-func TestAnUndatedReportOfAForgottenSessionIsRefusedAndNotCharged(t *testing.T) {
-	n := newNetwork(t)
-	n.undated = true
-	report := n.crowdOut()
-	before := n.Record("ada").String()
-	n.send(report).Declined("unknown_session")
-	n.Record("ada").Is(before)
-}

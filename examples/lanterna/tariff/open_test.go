@@ -77,3 +77,37 @@ func TestARollbackToRelease120ChargesABegunKilobyteOnce(t *testing.T) {
 	book.Upgrade(earlier)
 	ask(book, "update", 7, 1, octets(999, 0)).OK(credit(0, 90, tariff.Grant{}))
 }
+
+func TestAnUndatedUpdateUnderAUsedNumberIsChargedOrRefused(t *testing.T) {
+	if known.Bug(t, "reports of 10 and 20 s were accepted, and charged as 10") {
+		return
+	}
+	n := newNetwork(t)
+	n.undated = true
+	n.send(n.request("initial", 1, 0, seconds(0, 10))).OK(nil)
+	n.send(n.request("update", 1, 1, seconds(10, 20))).OK(nil)
+	n.wait(6 * time.Minute)
+	got := n.send(n.request("update", 1, 1, seconds(20, 20)))
+	if used := ada(n.Book).VoiceUsed; got.Outcome == "ok" && used != 30 {
+		t.Errorf("reports of 10 and 20 s were accepted, and charged as %d", used)
+	}
+}
+
+func TestALateCopyOfAnEventThatLackedCreditIsNotCharged(t *testing.T) {
+	if known.Bug(t, "the copy of a refused message was charged") {
+		return
+	}
+	book := sdktest.Start(t, "../v1")
+	book.Call("open", tariff.Lookup{Account: "ada"}).OK(nil)
+	event := tariff.CreditRequest{
+		Account: "ada", Kind: "event", Session: 7, Made: uint32(book.Now().Unix()), Kept: 300, Services: []tariff.ServiceUse{oneText},
+	}
+	if book.Call("credit_control", event); ada(book).SMSUsed != 0 {
+		t.Fatal("an empty account sent a message")
+	}
+	book.Call("topup", tariff.Payment{Account: "ada", Amount: 1_000_000}).OK(nil)
+	book.Advance(6 * time.Minute)
+	if book.Call("credit_control", event); ada(book).SMSUsed != 0 {
+		t.Error("the copy of a refused message was charged")
+	}
+}

@@ -101,14 +101,6 @@ func TestASessionOfRelease120KeepsItsSpareOctets(t *testing.T) {
 	ask(book, "update", 7, 2, octets(1, 0)).OK(credit(10, 80, tariff.Grant{}))
 }
 
-func TestARollbackToRelease120PaysOnceMoreForABegunKilobyte(t *testing.T) {
-	book := withAda(t, "v1", 100)
-	ask(book, "initial", 7, 0, octets(1, 0)).OK(credit(10, 90, tariff.Grant{}))
-	book.Upgrade(filepath.Join(release120(t), "v1"))
-	ask(book, "update", 7, 1, octets(999, 0)).OK(credit(10, 80, tariff.Grant{}))
-	ask(book, "update", 7, 2, octets(1, 0)).OK(credit(0, 80, tariff.Grant{}))
-}
-
 // Each network keeps to its grants, and to one scope for each rating group. The rules change twice with its requests on their way.
 func TestRandomHistoriesOutlastAnUpgradeFromRelease120AndARollback(t *testing.T) {
 	names := []name{{1, single(1)}, {1, single(2)}, {2, 0}}
