@@ -11,7 +11,7 @@ Our own models missed both, since they copied that number.
 | Refuse a repair while steps are outstanding | To replace the code of outstanding steps is what a repair is for. It is only what level 4 gets, for the harmful cases |
 | Move the conversion to the repair's version too | The earlier timers would then run the repair's code on a layout that it cannot read |
 | Store each timer's place in its entry | Four more bytes for each timer, for what follows from its due time and the versions |
-| Derive the place and the code apart | Chosen. `internal/machine/places.go` has the rule. No format changes, so a raise mends the keys that a migration has yet to reach |
+| Derive the place and the code apart | Chosen. `internal/machine/places.go` has the rule. |
 
 **What follows from the rule.** A timer from before a migration keeps the last code that can read its layout. One that its own version lacks still waits, though the repair has it.
 One that fails falls due again with each later version, so the repair's code may try it several times. Skipping those tries looked tidier, but another step between two of them can cure the timer.
@@ -19,3 +19,5 @@ One that fails falls due again with each later version, so the repair's code may
 **The search.** `TestEqualAccountsEndEqual` has no model of the order. It gives five equal accounts the same calls, reads one after every command, wakes another, and leaves the rest to chance.
 At level 4 it finds both of these bugs, and the write that skips a conversion, each within 40 seeds (`TestTheSearchForTwinsFindsTheFlawsOfLevel4`).
 It also caught a flaw in our first way of [holding a dropped repair's timers](bugs/rolled-back-repair-still-runs-its-steps.md): a version that stood in for the repair lacked the timer, so the conversion overtook it.
+
+On the mended code it passed 8,000 seeds. `rewrite-5m.json` then ran at a tenth of its rate, on five crowded cores, with all 600,000 answers and 5,000,000 final accounts right.

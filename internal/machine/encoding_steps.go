@@ -36,6 +36,9 @@ func (r *Registry) encode(e *encoder, level int) {
 	e.flag(r.TimersPaused)
 	e.uint32(r.restamps)
 	e.uint32(r.repair)
+	if release.StepsKeepTheirPlaces.At(level) {
+		e.uint32(r.movedTo)
+	}
 }
 
 // decodeRegistry needs the versions.
@@ -52,6 +55,10 @@ func (u *upgrades) decodeRegistry(d *decoder) {
 			r.Jobs = append(r.Jobs, decodeJob(d, u.level))
 		}
 		r.TimersPaused, r.restamps, r.repair = d.flag(), d.uint32(), d.uint32()
+		if release.StepsKeepTheirPlaces.At(u.level) {
+			r.movedTo = d.uint32()
+		}
+		d.require(r.movedTo <= r.repair)
 		d.require(len(r.starts) == len(u.versions) && int(r.repair) <= len(u.versions) && len(r.Tables) <= mostIDs)
 	}
 	if !d.bad {

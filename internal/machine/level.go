@@ -31,7 +31,11 @@ func (m *Machine) raiseLevel(level int) error {
 			u.relays = relays{list: []string{protocol.NoRelays}}
 		}
 		u.setVersions(u.versions, u.modules) // whose encoding depends on the level, as the registry's does
-		u.setRegistry(*u.registry)
+		r := *u.registry
+		if !release.StepsKeepTheirPlaces.At(m.upgrades.level) {
+			r.movedTo = r.repair
+		}
+		u.setRegistry(r)
 		m.publish(u)
 	}
 	return nil

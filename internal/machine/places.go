@@ -15,7 +15,7 @@ import (
 // or that its version lacks, falls due again with the next version. The code is that of the place's version, or else
 // of the latest repair since then that can read the entry. Migration.Version names the code of a pass.
 //
-// At level 4 a repair also moves every outstanding step to its own version. reorder.go says when that does harm.
+// At level 4 a repair also moves every outstanding step to its own version, where a raise leaves it. reorder.go says when that does harm.
 
 // An instant is a place in the order of an entry's steps and calls.
 type instant struct {
@@ -33,9 +33,9 @@ func (u *upgrades) now(time int64) instant { return instant{uint32(len(u.version
 // place is the instant of a step that fell due under a version.
 func (u *upgrades) place(version uint32, time int64) instant {
 	if !release.StepsKeepTheirPlaces.At(u.level) {
-		version = max(version, u.registry.repair)
+		return instant{max(version, u.registry.repair), time}
 	}
-	return instant{version, time}
+	return instant{max(version, u.registry.movedTo), time}
 }
 
 // placeOf is the instant of a timer. If the timer waits, its version may be yet to come.

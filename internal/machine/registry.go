@@ -27,6 +27,7 @@ type Registry struct {
 
 	starts   []int64 // for each version, the first due time that it owns; 0 for one from below level 4
 	restamps uint32  // passes that have left the records' layout as it was
+	movedTo  uint32  // the latest repair from before the raise to level 5
 	repair   uint32  // the latest version that is a repair; it runs the timers that were outstanding then
 
 	marks           bool       // some job may have marked entries

@@ -57,9 +57,8 @@ func (c *Catalog) RollbackSkipsConversions() bool {
 		c.Migration.From != c.Migration.To && !c.upgrades.convertsOnlyTheRecord()
 }
 
-// RepairWouldTakeJob reports whether a job with some id would be a new one, and meet a repair that was scheduled for something else.
-func (c *Catalog) RepairWouldTakeJob(id string) bool {
+// RepairWouldTakeJob reports whether a new job would meet a repair that was scheduled for something else.
+func (c *Catalog) RepairWouldTakeJob() bool {
 	s := c.Schedule
-	return !release.RepairsSpareLaterPasses.At(c.Level) && s.Pending() && s.Repair && s.Replaces == c.Active().Number &&
-		!slices.ContainsFunc(c.Jobs, func(j JobRun) bool { return j.ID == id })
+	return !release.RepairsSpareLaterPasses.At(c.Level) && s.Pending() && s.Repair && s.Replaces == c.Active().Number
 }

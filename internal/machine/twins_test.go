@@ -154,7 +154,7 @@ func (s *twinSearch) steer() string {
 	return s.draw("sweep",
 		s.upgrade(0, s.draw("", "z", "t"), flags), s.upgrade(1, "", flags+" converts"),
 		s.upgrade(0, "", flags+" repair"), s.upgrade(0, "z", flags+" repair"),
-		"rollback", "pay nobody note=panic", // which fails a probation
+		"rollback", "pay nobody note=panic-"+s.m.Catalog().Active().Description.Label, // which fails a probation
 		fmt.Sprintf("job bonus id=%d amount=%d", s.IntN(4), s.bonus), fmt.Sprint("retry ", s.IntN(4), " job"),
 		s.draw("resume", "pause", "pause-timers", "resume-timers", "drop record@1", "cancel"),
 		fmt.Sprint(oneOf(s.Rand, "quota", "ceiling"), " records=", oneOf(s.Rand, 1<<30, 1<<30, used*8/9+1)),

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
@@ -12,10 +14,34 @@ import (
 
 // checkHarm keeps out of the log an operator's command that would do harm which the state machine cannot refuse.
 func (s *Server) checkHarm(ctx context.Context, c *machine.Command) *api.Refusal {
-	if known := s.backend.Catalog(); c.Kind == machine.Activate && !c.Repair && known != nil && len(known.Timers) > 0 && c.Replaces == known.Active().Number {
-		return checkModules(s.backend.Status().Timers, s.advice.Memory().Smallest.Memory)
+	if !slices.Contains([]machine.Kind{machine.Activate, machine.Rollback, machine.Job, machine.DropTable}, c.Kind) {
+		return nil
 	}
-	return s.checkSteps(ctx, c)
+	if known := s.backend.Catalog(); known != nil && len(known.Timers) == 0 && (release.StepsKeepTheirPlaces.At(known.Level) || c.Kind == machine.Activate && !c.Repair) {
+		return nil
+	}
+	_, catalog, refusal := s.look(ctx)
+	if refusal != nil || c.Replaces != 0 && c.Replaces != catalog.Active().Number || c.Kind == machine.Job && c.Name != "" && catalog.LatestRun(c.JobID) != nil {
+		return refusal // It is a repeat, or the machine refuses it.
+	}
+	timers := s.backend.Status().Timers
+	switch {
+	case c.Repair || c.Kind == machine.Rollback:
+		return checkLevel4(c, catalog, timers)
+	case c.Kind == machine.Activate:
+		return cmp.Or(checkHeld(timers), checkModules(timers, s.advice.Memory().Smallest.Memory))
+	}
+	return cmp.Or(checkHeld(timers), checkLevel4(c, catalog, timers))
+}
+
+// checkHeld lets no pass begin over timers that await a repair. It could not be rehearsed on their keys, nor end,
+// and after a change of layout no repair could read them.
+func checkHeld(timers *status.Timers) *api.Refusal {
+	if timers == nil || !timers.RepairNeeded {
+		return nil
+	}
+	return refuse(protocol.RepairNeeded, "a repair was rolled back, and the timers that it took over have no code. "+
+		"Nothing was changed. First choose some, by upgrading with a repair that keeps the layouts")
 }
 
 // checkModules refuses an upgrade after which overdue timers would need more old modules than a replica with some memory keeps compiled.
@@ -27,20 +53,9 @@ func checkModules(timers *status.Timers, memory int64) *api.Refusal {
 		"Nothing was changed. Let them run first (see `rulebook timers`), or upgrade with --repair, which gives them the new code", timers.Modules)
 }
 
-// checkSteps refuses the commands that would lose or reorder steps at the cluster's level.
+// checkLevel4 refuses the commands that would lose or reorder steps at that level.
 // The state machine cannot refuse them, since it must agree with that of earlier releases.
-func (s *Server) checkSteps(ctx context.Context, c *machine.Command) *api.Refusal {
-	if !c.Repair && c.Kind != machine.Rollback && c.Kind != machine.Job {
-		return nil
-	}
-	if known := s.backend.Catalog(); known != nil && release.StepsKeepTheirPlaces.At(known.Level) {
-		return nil
-	}
-	_, catalog, refusal := s.look(ctx)
-	if refusal != nil || c.Replaces != catalog.Active().Number { // a resend, or one that the machine refuses
-		return refusal
-	}
-	timers := s.backend.Status().Timers
+func checkLevel4(c *machine.Command, catalog *machine.Catalog, timers *status.Timers) *api.Refusal {
 	switch {
 	case c.Repair && timers != nil && timers.RepairReorders != "":
 		return refuse(protocol.WrongLevel, "after a repair at format level %d, %s. Nothing was changed. "+
@@ -50,7 +65,7 @@ func (s *Server) checkSteps(ctx context.Context, c *machine.Command) *api.Refusa
 		return refuse(protocol.WrongLevel, "after this rollback at format level %d, a write that does not read would skip its record's conversion, and lose what that makes. "+
 			"Nothing was changed. First run `rulebook level --raise %d`, or replace the repair with another, which may be of earlier rules",
 			catalog.Level, release.WritesAwaitConversions)
-	case c.Kind == machine.Job && catalog.RepairWouldTakeJob(c.JobID):
+	case c.Kind == machine.Job && catalog.RepairWouldTakeJob():
 		return refuse(protocol.WrongLevel, "a repair is scheduled, and at format level %d it would take over this job. "+
 			"No job was started. First run `rulebook level --raise %d`, or cancel the schedule, or wait for it", catalog.Level, release.RepairsSpareLaterPasses)
 	}

@@ -88,6 +88,9 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	}
 	var account any
 	if d.Job != "" {
+		if refusal := checkHeld(s.backend.Status().Timers); refusal != nil {
+			return &rehearsal.Refused{Receipt: machine.Receipt{Outcome: machine.Refused, Reason: refusal.Code, Detail: refusal.Message}}
+		}
 		account, err = run(participant, stream, request, participant.DryRun)
 	} else {
 		account, err = rehearseModule(participant, stream, request, d.Module, index)
