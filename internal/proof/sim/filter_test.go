@@ -27,9 +27,15 @@ var kinds = map[string]func(*replica.Packet) bool{
 	"attestations":  func(p *replica.Packet) bool { return p.Attestation.Index != 0 && p.Note == nil },
 	"reports":       func(p *replica.Packet) bool { return p.Note != nil && p.Note.Report != nil },
 	"appends":       raftKind(raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap),
+	"rolls":         carriesRoll,
 	"campaigns":     raftKind(raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow),
 	"hand-overs":    raftKind(raftpb.MsgTimeoutNow),
 	"vote-requests": raftKind(raftpb.MsgVote),
+}
+
+// carriesRoll knows a roll by its first byte, which no batch has.
+func carriesRoll(p *replica.Packet) bool {
+	return slices.ContainsFunc(p.Raft.GetEntries(), func(e *raftpb.Entry) bool { return len(e.GetData()) > 0 && e.GetData()[0] == 0 })
 }
 
 func (f *filter) matches(p *replica.Packet) bool {
