@@ -117,7 +117,7 @@ func (a *account) buy(t *Tariff, name string) (charged, expires int64, err error
 	}
 	b := entry(&a.Bundles, uint8(i*codeStep))
 	b.Units += offers[i].units
-	b.Expires = a.now + offers[i].days*day
+	b.Expires = max(b.Expires, a.now+offers[i].days*day)
 	if a.loyalty != nil {
 		b.Expires = midnight(b.Expires)
 	}

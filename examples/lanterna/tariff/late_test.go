@@ -73,6 +73,19 @@ func TestADatedReportOfAForgottenSessionIsChargedOnce(t *testing.T) {
 	n.send(n.request("update", 0, 3, seconds(0, 10))).Declined("unknown_session")
 }
 
+func TestAStoredSessionIsChargedOnceAfterALaterOne(t *testing.T) {
+	n := newNetwork(t)
+	stored := []tariff.CreditRequest{n.request("initial", 1, 0), n.request("termination", 1, 1, seconds(10, 0))}
+	n.wait(time.Hour)
+	n.send(n.request("initial", 2, 0)).OK(nil)
+	for _, r := range append(stored, stored...) {
+		n.send(r)
+	}
+	if got := ada(n.Book).VoiceUsed; got != 10 {
+		t.Errorf("10 s were charged as %d", got)
+	}
+}
+
 func TestAStoredEventIsChargedAfterALaterOne(t *testing.T) {
 	n := newNetwork(t)
 	stored := n.request("event", 1, 0, oneText)

@@ -19,8 +19,8 @@ func (b *book[R]) provision(tx sdk.Tx[R], args Range) (Provisioned, error) {
 	return b.provisionWith(tx, args, nil)
 }
 
-// provisionWith has claim, if there is one, say whether each new account may have its IMSI.
-func (b *book[R]) provisionWith(tx sdk.Tx[R], args Range, claim func(tx sdk.Tx[R], name, imsi string) bool) (Provisioned, error) {
+// provisionWith tells opened, if there is one, of each new account.
+func (b *book[R]) provisionWith(tx sdk.Tx[R], args Range, opened func(tx sdk.Tx[R], name, imsi string)) (Provisioned, error) {
 	if !validRange(args.First, args.Count) {
 		return Provisioned{}, errBadRange
 	}
@@ -40,8 +40,8 @@ func (b *book[R]) provisionWith(tx sdk.Tx[R], args Range, claim func(tx sdk.Tx[R
 		if a.loyalty != nil {
 			a.startLoyalty()
 		}
-		if claim != nil && !claim(tx, name, a.IMSI) {
-			a.IMSI = ""
+		if opened != nil {
+			opened(tx, name, a.IMSI)
 		}
 		tx.Put(name, record)
 		reply.Opened++

@@ -95,3 +95,14 @@ func TestASessionByIMSIOutlastsARollback(t *testing.T) {
 	})
 	book.Call("credit_control", fromSIM("", someIMSI, "termination", 1, seconds(60, 0))).OK(credit(70_001, 929_999, tariff.Grant{}))
 }
+
+func TestAMissedRenewalShortensNoBundle(t *testing.T) {
+	book := rolledBack(t, filepath.Join(release130(t), "v5"), 40_000_000, func(book *sdktest.Book) {
+		book.Call("subscribe", `{"account": "ada", "offer": "data-month"}`).OK(nil)
+	})
+	book.Advance(5 * day)
+	var bought tariff.Bought
+	book.Call("buy", `{"account": "ada", "offer": "data-month"}`).OK(nil).Reply.Decode(&bought)
+	book.Upgrade("../v6")
+	same(t, "bundles", ada(book).Bundles, tariff.Bundle{Offer: 30, Units: 8_000_000, Expires: bought.Expires})
+}

@@ -59,13 +59,11 @@ func (o *office) provision(tx tx, args Range) (Provisioned, error) {
 	return o.provisionWith(tx, args, o.claim)
 }
 
-// claim gives a new account its SIM, unless that IMSI has one.
-func (o *office) claim(tx tx, name, imsi string) bool {
-	_, taken := o.sims.Get(tx.At(imsi))
-	if !taken {
+// claim gives an account the SIM that it was opened with, unless that IMSI has one.
+func (o *office) claim(tx tx, name, imsi string) {
+	if _, err := o.findSIM(tx.View, imsi); err == errUnknownIMSI {
 		o.sims.Put(tx.At(imsi), &sim{Account: name})
 	}
-	return !taken
 }
 
 func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
@@ -83,7 +81,7 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	case err != nil:
 		return Swapped{}, err
 	case s.Account == args.Account:
-		since = s.Since
+		since = max(s.Since, min(since, 1)) // One that comes back is no longer original, so that the one between stays old.
 	case args.IMSI != previous || s.Since == 0:
 		return Swapped{}, errIMSITaken
 	default: // It was given away before its owner had registered it.
@@ -94,11 +92,12 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	}
 	a.IMSI = args.IMSI
 	tx.Put(args.Account, record)
+	o.claim(tx, args.Account, previous)
 	if s := o.simOf(tx.View, args.Account, previous); s != nil {
 		s.Retired = true
 		o.sims.Put(tx.At(previous), s)
 		if !a.Pooled { // Only its row tells it from the many that share such an account.
-			o.forgetting.Set(tx.At(previous), nanoseconds(a.now+retiredLasts))
+			o.forgetting.Set(tx.At(previous), nanoseconds(max(a.now, int64(a.Dated))+retiredLasts)) // The network's clock may be fast.
 		}
 	}
 	o.sims.Put(tx.At(args.IMSI), &sim{Account: args.Account, Since: since})

@@ -103,3 +103,30 @@ func TestAnOldSIMOnlyReportsBesideItsNumberToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIMSIStaysRetiredUntilAFastClocksDatesHavePassed(t *testing.T) {
+	book := withAda(t, "v6", 1_000_000)
+	book.Call("open", `{"account": "bob"}`).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: someIMSI}).OK(nil)
+	event := fromSIM("", someIMSI, "event", 0, seconds(0, 1))
+	event.Made = uint32(start + 7200)
+	book.Call("credit_control", event).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: "001010000000002"}).OK(nil)
+	book.Advance(2 * time.Hour)
+	book.Call("swap_sim", tariff.Swap{Account: "bob", IMSI: someIMSI}).Declined("imsi_taken")
+	book.Advance(time.Hour)
+	book.Call("swap_sim", tariff.Swap{Account: "bob", IMSI: someIMSI}).OK(nil)
+	book.Call("credit_control", event).Declined("unknown_account")
+}
+
+func TestEverySIMThatIsSwappedOutIsRetired(t *testing.T) {
+	book := sdktest.Start(t, "../v5")
+	book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
+	book.Upgrade("../v6")
+	unregistered := statement(book, "1").IMSI
+	book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: someIMSI}).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: unregistered}).Declined("imsi_taken")
+	book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: unregistered}).OK(nil)
+	book.Advance(day)
+	book.Call("credit_control", fromSIM("1", someIMSI, "event", 0, seconds(0, 1))).Declined("unknown_account")
+}

@@ -127,7 +127,7 @@ func (p *replayer) money() *money {
 
 // launch starts the batch that has been filled, once the one before it has ended.
 func (p *replayer) launch() {
-	p.filling.deal(p.ledger.Version().HasSteps())
+	p.filling.deal()
 	p.busy.Wait()
 	p.running, p.filling = p.filling, p.running
 	p.filling.steps = p.filling.steps[:0]
@@ -143,8 +143,7 @@ func (p *replayer) launch() {
 	}
 }
 
-// deal keeps ranges in order if they store SIMs, since two accounts may draw one IMSI.
-func (b *batch) deal(storesSIMs bool) {
+func (b *batch) deal() {
 	joined, ranges := partners{}, 0
 	for i := range b.steps {
 		switch op := &b.steps[i].op; {
@@ -159,7 +158,7 @@ func (b *batch) deal(storesSIMs bool) {
 	}
 	for i := range b.steps {
 		s, n := &b.steps[i], uint32(0)
-		if ranges == 0 || ranges == len(b.steps) && !storesSIMs { // two ranges are the same or apart, but any other command may use their accounts
+		if ranges == 0 || ranges == len(b.steps) { // two ranges are the same or apart, but any other command may use their accounts
 			n = joined.root(s.op.Account) / neighbours % laneCount
 		}
 		b.byLane[n] = append(b.byLane[n], s)
