@@ -46,7 +46,7 @@ func TestAnAccountTakesItsIMSIBack(t *testing.T) {
 
 	s = newStory(t, "v3", "v6") // provision does not
 	s.do(&SwapSIMArgs{"a", owner.IMSI}, &ProvisionArgs{First: 1, Count: 1})
-	s.same(s.account("1").IMSI, "")
+	s.same(s.account("1").IMSI, owner.IMSI)
 	s.ok(&LookupArgs{owner.IMSI}, &LookupReply{"a", 0})
 }
 
