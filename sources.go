@@ -10,5 +10,5 @@ import "embed"
 //go:embed go.mod go.sum api/protocol/*.go sdk/*.go sdk/sdktest/*.go sdk/example/*.go
 //go:embed internal/schema/*.go internal/schema/snake/*.go internal/sandbox/*.go internal/sandbox/meter/*.go internal/build/*.go internal/sheet/*.go
 //go:embed internal/machine/*.go internal/machine/crew/*.go internal/machine/entry/*.go internal/machine/kept/*.go internal/machine/outcomes/*.go internal/machine/pages/*.go internal/machine/pages/*.s internal/machine/table/*.go
-//go:embed client/*.go api/*.go api/*.proto api/feed/*.go api/plan/*.go api/status/*.go api/voters/*.go internal/framed/*.go internal/cluster/*.go internal/durable/*.go internal/release/*.go internal/text/*.go internal/words/*.go
+//go:embed client/*.go api/*.go api/*.proto api/feed/*.go api/plan/*.go api/status/*.go api/voters/*.go internal/framed/*.go internal/cluster/*.go internal/dial/*.go internal/durable/*.go internal/release/*.go internal/text/*.go internal/words/*.go
 var Sources embed.FS

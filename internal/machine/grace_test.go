@@ -50,7 +50,7 @@ func TestBeforeLevel3ALifeWithGraceIsTooLong(t *testing.T) {
 
 // A receipt of level 2 has no grace, and outlasts the raise. The last copy that its sender is told to send may wait that long.
 func TestAReceiptOfLevel2OutlastsWhatAResendIsTold(t *testing.T) {
-	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole"), Level: release.LowestServed - 1}, Options{})
+	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole"), Level: release.ChangingVoters}, Options{})
 	defer m.Close()
 	add := call(t, m, "add", `{"key": "a", "amount": 1}`)
 	send := func(now int64) (got Receipt) {

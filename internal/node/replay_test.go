@@ -10,7 +10,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -63,7 +62,7 @@ func TestAReplayHoldsFewCopiesOfTheState(t *testing.T) {
 	}
 }
 
-// A schedule takes no index, so one call can begin a version and fail its probation.
+// A schedule takes no index, so one call can begin a version and fail its probation. At level 4, any call that fails does.
 func TestAReplayGivesNoOtherVersionThanItsBound(t *testing.T) {
 	const midnight = 1000
 	wasm, err := build.Module(t.Context(), "../machine/testdata/rules")
@@ -72,7 +71,7 @@ func TestAReplayGivesNoOtherVersionThanItsBound(t *testing.T) {
 	}
 	wasm = bytes.Replace(wasm, []byte("variant=_____"), []byte("variant=whole"), 1)
 	r := &Replay{programs: newPrograms(), results: map[uint64]result{}}
-	if r.machine, err = machine.New(machine.Genesis{Voters: 1, Level: release.Highest, Module: wasm}, machine.Options{Loader: r.programs}); err != nil {
+	if r.machine, err = machine.New(machine.Genesis{Voters: 1, Level: 4, Module: wasm}, machine.Options{Loader: r.programs}); err != nil {
 		t.Fatal(err)
 	}
 	defer r.Close()

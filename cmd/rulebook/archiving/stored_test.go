@@ -27,9 +27,9 @@ func TestArchivesOfEarlierReleasesOpenWhole(t *testing.T) {
 	})
 }
 
-// lines-hash-to FILE SUM checks the SHA-256 of a file's lines, once they are sorted.
+// lines-hash-to FILE SUM checks the SHA-256 of a file's lines, once they are sorted. It leaves out the mark of an unstored conversion, which earlier releases lacked.
 func linesHashTo(ts *testscript.TestScript, _ bool, args []string) {
-	lines := slices.Sorted(strings.Lines(ts.ReadFile(args[0])))
+	lines := slices.Sorted(strings.Lines(strings.ReplaceAll(ts.ReadFile(args[0]), `,"provisional":true`, "")))
 	if sum := fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(lines, "")))); sum != args[1] {
 		ts.Fatalf("the %d lines of %s hash to %s", len(lines), args[0], sum)
 	}

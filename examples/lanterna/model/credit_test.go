@@ -163,10 +163,10 @@ func TestADatedRequestIsChargedOnce(t *testing.T) {
 	s.do(&TopupArgs{"a", 1e6}, event)
 	s.now += day
 	s.declines(event, "too_late")
-	s.declines(dated(noon, cc("initial", 3, 0)), "too_late")
 	s.declines(dated(noon+1, cc("update", 2, 3, texts(0, 1))), "unknown_session")
 	s.ok(stray, granted(40_000, 920_000, Grant{Refusal: "unknown_session"}))
 	s.declines(stray, "too_late")
+	s.declines(dated(noon, cc("initial", 3, 0)), "too_late") // now that the account has run a request which it does not show
 	s.same(len(s.account("a").Sessions), 0)
 }
 

@@ -17,10 +17,18 @@ func TestAVoterThatWasAwayForARaiseJudgesAModuleAfresh(t *testing.T) {
 	t.Parallel()
 	own := &Rules{level: int(release.HostLevel2) - 1}
 	own.programs[1], own.programs[2] = rules(t).programs[1], duesRules().programs[cheap]
+	code := module(2)
+	stage := machine.Command{Kind: machine.Stage, Module: protocol.HashOf(code), Size: uint32(len(code)), Chunk: code}
+	own.stored = []machine.Command{stage}
 	w := newWorld(own, rand.New(rand.NewPCG(1, 1)), 3, tracer())
 	w.weather = fairWeather
-	c, code := club{w, t}, module(2)
-	stage := machine.Command{Kind: machine.Stage, Module: protocol.HashOf(code), Size: uint32(len(code)), Chunk: code}
+	w.censor = func(p *replica.Packet) bool { // Each takes the others for an earlier release, so none raises the level yet.
+		if kinds["reports"](p) {
+			p.Note.Report.LowestServed = 0
+		}
+		return true
+	}
+	c := club{w, t}
 	allSay := func(ready bool) func() bool {
 		return func() bool {
 			s := c.leader().boot.replica.Catalog().Find(stage.Module)
@@ -29,12 +37,12 @@ func TestAVoterThatWasAwayForARaiseJudgesAModuleAfresh(t *testing.T) {
 	}
 	err := w.play(replica.DefaultSizes(), func() {
 		w.runFor(3 * time.Second)
-		c.do(stage)
 		c.await("all refuse the module", time.Minute, allSay(false))
 		away := w.machines[w.lastLeader%3+1]
-		c.do(machine.Command{Kind: machine.Ping})
+		w.runFor(time.Second)
 		w.partition(1<<away.voter, false)
-		c.do(machine.Command{Kind: machine.RaiseLevel, Level: uint32(release.HostLevel2)})
+		w.censor = nil
+		c.await("the level rises", time.Minute, func() bool { return c.status().Level == release.LowestServed })
 		c.do(stage)
 		w.partition(0, false)
 		c.await("all are ready for it", time.Minute, allSay(true))

@@ -16,7 +16,7 @@ import (
 	"example.com/rulebook/internal/node/storage"
 )
 
-// flip-log DATA N changes one bit, N bytes before the end of the newest write-ahead file in a replica's data folder.
+// flip-log DATA N [TEXT] changes one bit of the newest write-ahead file in a replica's data folder: N bytes before its end, or before the last TEXT.
 // The zeros that are written ahead of the records do not count.
 func flipLog(ts *testscript.TestScript, _ bool, args []string) {
 	paths, err := filepath.Glob(filepath.Join(ts.MkAbs(args[0]), "log", "*.log"))
@@ -24,6 +24,11 @@ func flipLog(ts *testscript.TestScript, _ bool, args []string) {
 	newest := slices.Max(paths)
 	data := []byte(ts.ReadFile(newest))
 	end := len(bytes.TrimRight(data, "\x00"))
+	if len(args) > 2 {
+		if end = bytes.LastIndex(data, []byte(args[2])); end < 0 {
+			ts.Fatalf("%s lacks %q", newest, args[2])
+		}
+	}
 	data[end-number(ts, args[1])] ^= 1
 	ts.Check(os.WriteFile(newest, data, 0o600))
 }
