@@ -12,9 +12,6 @@ import (
 // askTicks spaces one member's requests for a seconding, since each costs signatures.
 const askTicks = 25
 
-// leastWithExcusals is the size of the smallest cluster that can elect a leader on one disk that is not blank.
-const leastWithExcusals = 5
-
 // Seconding goes from a blank member through a would-be leader to the other voters, and comes back with the proof of each that
 // would follow that leader. A proof names the blank member's boot, so it is of no use after a removal.
 type Seconding struct {
@@ -37,20 +34,7 @@ type secondings struct {
 
 // seconded reports whether this blank member has more than another's own word that it may lead.
 func (r *voting) seconded(member int) bool {
-	return r.roster.Seconded(member) || r.secondings.proven.Has(member) || r.holdsTheOnlyLog(member)
-}
-
-// holdsTheOnlyLog reports whether a member makes a majority with the other voters in reach, all of which are blank. The rest
-// may be excused, and then nobody can second it. They have had the time to speak up, and the quorum rules still decide who is elected.
-func (r *voting) holdsTheOnlyLog(member int) bool {
-	present := 1
-	for voter, p := range r.roster.InReach() {
-		if present++; voter != member && p.Voice.Standing != consensus.Blank {
-			return false
-		}
-	}
-	return r.ticks > hearingTicks && r.roster.VotesHere() && r.roster.Reachable(member) &&
-		r.roster.Voters() >= leastWithExcusals && present >= r.roster.Majority()
+	return r.roster.Seconded(member) || r.secondings.proven.Has(member)
 }
 
 // askForSecondings runs at every tick.

@@ -1,4 +1,4 @@
-# With a site excused, a minority of empty disks stopped the cluster for good
+# With a site excused, a minority of empty disks stops the cluster for good
 
 **Who found it.** An independent test that checked histories under faults, by a model.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A blank disk waited for a second that was not blank, since no quorum was thought to do without one. Excused voters count as such disks, but second nobody.
 
-**Fix.** Among five voters or more, a blank voter also follows a member if that and the blank voters in reach are a majority, and no other disk has shown up in its first two seconds. A signed record of the excusal would prove nothing more, since a removed voter could keep an old one.
+**Still open.** One fix was tried, and undone. Among five voters or more, a blank voter followed a member if that and the blank voters in reach were a majority, and no other disk showed up within two seconds.
+An independent test, by a model, showed that this turns a wait into a loss. If the one log has missed a `vouch --force` that readmitted the excused voters, it is elected in the old history, and answered calls are gone. Nothing in reach can tell the two cases apart. A signed record of the excusal would not help either, since it may be as old.
+What is left to try is an operator's word that ends this wait.
 
-**Test.** The story `empty-disks-beside-an-excused-site`.
-
-**Cost.** A removed voter's stolen key could now lead two blank voters of five, or three of seven, if their cluster files all predate the removal and they reach no other voter. The guarantees already leave out a replica that has not heard of a removal.
+**Test.** The story `empty-disks-beside-an-excused-site`, which is expected to fail.
