@@ -19,6 +19,8 @@ type Tariff struct {
 	bonus  bool               // large top-ups earn extra
 	quotes bool               // clients may ask what something would cost
 	bad    bool               // see Bad
+	// registerWithParts is set from v5 on. Earlier versions must not link it, or the host would give them whole entries in place of records.
+	registerWithParts func(*Tariff)
 }
 
 // rates are the prices of one unit of a service, in billionths.
@@ -84,6 +86,7 @@ func V5() Tariff {
 	t := V4()
 	t.label = "v5"
 	t.layout = 3
+	t.registerWithParts = registerCaretaker
 	return t
 }
 

@@ -10,10 +10,14 @@ func (t Tariff) Register() {
 	case 2:
 		register(&t, (*layout2).account, sdk.From(toLayout2))
 	case 3:
-		rules := newOffice(&t).caretaker()
-		rules.Convert = sdk.From(toLayout3)
-		sdk.Register(rules)
+		t.registerWithParts(&t)
 	}
+}
+
+func registerCaretaker(t *Tariff) {
+	rules := newOffice(t).caretaker()
+	rules.Convert = sdk.From(toLayout3)
+	sdk.Register(rules)
 }
 
 // From110 is t for a cluster that began on release 1.1.0's modules. Adding fields to their records took a new layout,
