@@ -28,6 +28,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Migrating without closing](convert-on-touch.md): converting on touch, against refusing and against stopping the world.
 - [Rehearsing an upgrade](rehearsal.md): real commands on the state that they met, and what blocks.
 - [What a rehearsal compares](what-a-rehearsal-compares.md): writes, outcomes and totals, and when it blocks.
+- [Keeping old rows by default](keeping-old-rows-by-default.md): when a rewrite keeps them, and when the operator must name what may go.
 - [Probation, rollback and schedules](probation.md): the state machine itself takes back rules that fail.
 - [Watching declines after an upgrade](watching-declines.md): what counts as a jump, and why one caller cannot force it.
 - [Sheets](sheets.md): prices in a section of the module, and reading what spreadsheets write.
@@ -61,6 +62,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 **Tables, timers, events and jobs**
 
 - [Settling an entry](settling.md): conversions, timers and jobs as one mechanism, their order, and what a failed timer does.
+- [The places of steps](places-of-steps.md): a repair chooses a step's code, and never its place.
 - [Finding the timers that are due](finding-due-timers.md): hints by ranges of hashes, waking each key once, and the pace.
 - [Host level 2](host-level-2.md): how a module comes to state its level, and what a row costs.
 - [Events, steps and tables, seen from outside](steps-from-outside.md): the feed at midnight, a topic of events, settled exports, and rehearsing timers.
@@ -79,12 +81,14 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The host encodes](host-side-codec.md): rules see plain structs.
 - [Keeping ordinary Go off the heap](sdk-and-the-heap.md): the SDK's arena and its warm-up.
 - [Lanterna's rules](lanterna-rules.md): a tariff that is believable and can be checked.
+- [v5 keeps v6's duties](v5-keeps-v6s-duties.md): why a rollback leaves plans, expiry and SIMs going.
 - [One quota for each name](one-quota-for-each-name.md): refusing overlaps, in place of guessing what a report meant.
 - [What a new project carries](new-projects.md): the real machine, as its test kit.
 
 **Disk and network**
 
 - [Where the log lives](log-store.md): Pebble, the one store that noticed all damage.
+- [Durable files](durable-files.md): one package writes them all.
 - [Damage at the end of the log](log-tail.md): telling a lost write from a torn one, without a second sync in each save.
 - [Snapshots on disk and in transit](snapshot-files.md): chained checksums, out of the log's way.
 - [Large snapshots](large-snapshots.md): many cores, a sweep that overtakes, derived paces, and the tools at 100 million accounts.
@@ -104,6 +108,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Old levels are read, and not served](old-levels-are-read-and-not-served.md): a cluster raises itself, and the code for old programs goes.
 - [Opening level 5](opening-level-5.md): how a leader knows an earlier release, which guards stay, and what the released binary recorded.
 - [Changing the voters](changing-the-voters.md): a list in the state, rolls in the log, and three ways to stop for good.
+- [Who counts](who-counts.md): one definition of a voter that can help a majority now.
 - [Evidence for every right](evidence-for-every-right.md): a key is a voter's only on an operator's signature.
 - [A shorter gap](a-shorter-gap.md): where the time went when a site was lost, a leader stopped, or a disk was slow.
 - [Overload that ends](overload.md): a window in the client, and admission by throughput.
@@ -112,6 +117,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [One way in](one-way-in.md): one path and one tree of shares for every call, and overload with short timeouts.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
+- [Gateways compare their terms](gateways-compare-terms.md): settings that decide a price, compared through receipts.
 - [Diameter in its wire form](diameter-wire-form.md): messages are read and written in place.
 - [The gateway's units and dates](gateway-units-and-dates.md): units from its configuration, and no request without a date.
 - [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.

@@ -9,15 +9,19 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A late overshoot takes the next grant's terms](a-late-overshoot-takes-the-next-grants-terms.md)
 - [A loan bills a bundle in money](a-loan-bills-a-bundle-in-money.md)
 - [A loan piled up reservations until the session got 4010](a-loan-piles-up-reservations-until-4010.md)
+- [A malformed query was partly ignored](a-malformed-query-is-partly-ignored.md)
 - [A new history hid a method](a-new-history-hid-a-method.md)
 - [A panic in the loop hung the replica](a-panic-hung-the-loop.md)
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
 - [A single service takes another single service's terms](a-single-service-takes-another-singles-terms.md)
+- [A store that faltered ended its readers](a-store-that-falters-ends-its-readers.md)
+- [A write overtook those that the brokers had lost](a-write-overtakes-what-the-brokers-lost.md)
 - [Behind a proxy, a site's return stalled the cluster with handshakes that had been given up](abandoned-handshakes-stall-a-return.md)
 - [After a power cut, one halted voter of an abandoned history took the lead, and halted the other six](abandoned-history-after-a-power-cut.md)
 - [A conversion that had been accepted was suspect again at the next pause](accepted-conversion-is-suspect-again.md)
 - [`voters add` with one cluster's credentials and another's folder stopped that other cluster](add-with-wrong-folder-stops-other-cluster.md)
+- [An address in another spelling was an unknown subscriber](address-in-another-spelling-is-an-unknown-subscriber.md)
 - [After a lost request, an overshoot takes its neighbour's terms](after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md)
 - [An overshoot is billed on a neighbour's terms](an-overshoot-is-billed-on-a-neighbours-terms.md)
 - [An overshoot lets a top-up be granted twice](an-overshoot-lets-a-top-up-be-granted-twice.md)
@@ -26,6 +30,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An archive's feed gave a replaced result under the new history's name](archive-feed-names-a-replaced-result.md)
 - [Any name that may read the archive could raise a false alarm, and hold the log](archive-reports-are-taken-on-trust.md)
 - [Slow snapshots left the archive's newest one further and further behind](archive-snapshots-fall-behind-for-ever.md)
+- [The archiver found a damaged segment, and raised no alarm](archiver-finds-a-damaged-segment-and-raises-no-alarm.md)
 - [A running archiver went on in whichever archive appeared at its path](archiver-follows-a-swapped-disk.md)
 - [The archiver said "ready" for an index that could not be restored](archiver-is-ready-too-soon.md)
 - [A running archiver was silent about a damaged last segment](archiver-is-silent-about-a-damaged-last-segment.md)
@@ -34,19 +39,29 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The archiver removed the only snapshot beyond a flaw](archiver-prunes-the-snapshot-beyond-a-flaw.md)
 - [The first Ctrl-C did not stop a backup that was being verified](backup-ignores-an-interrupt.md)
 - [`backup` and `export` failed on one replica's fault, or hung on it, although the others could serve](backup-never-tries-another.md)
+- [`backup` and `export` waited for a follower whose disk hung](backup-waits-for-a-hung-disk.md)
+- [Bad input from one caller rolled back sound prices](bad-input-from-one-caller-rolls-back-sound-prices.md)
 - [When its file changed, `call --batch` said that repeating the command was safe](batch-advises-a-double-run.md)
 - [`call --batch` could not get lost answers from a distant voter](batch-cannot-ask-a-distant-voter.md)
 - [`call --batch` started a file with a line that was too large, and could never finish it](batch-check-misses-oversized-line.md)
+- [The same calls, exported again, all ran twice](batch-exported-again-pays-every-line-twice.md)
 - [`call --batch` gave up on answers that a voter remembered](batch-gives-up-on-remembered-answers.md)
 - [`call --batch` lost the answers that were on their way when a replica failed](batch-loses-answers-at-a-failure.md)
+- [A batch lost answers when its replies grew](batch-loses-answers-when-its-replies-grow.md)
 - [`call --batch` lost answers although nothing had failed](batch-loses-large-answers.md)
 - [A repeat of `call --batch` reported no lost answers, though `--answers` had holes](batch-repeat-hides-holes.md)
+- [A repeated batch left a new file of answers empty](batch-repeat-leaves-a-new-answers-file-empty.md)
 - [After a restore, a repeat of `call --batch` left answers out](batch-skips-answers-after-a-restore.md)
 - [A batch that its credentials stopped advised running it twice](batch-stopped-by-its-credentials-runs-twice.md)
+- [A file with a byte order mark, corrected while it ran, paid a line twice](batch-with-a-byte-order-mark-pays-a-line-twice.md)
 - [A restore to before a version activated that version](before-version-activates-the-version.md)
+- [`--before-version` could give the state of two versions before, and its export left out timers that were due](before-version-restores-two-versions-back.md)
 - [A blank replica's level passed for the cluster's](blank-replica-speaks-for-the-cluster.md)
+- [A write that did not read skipped a sound record's conversion, and lost its money](blind-write-after-a-dropped-repair-loses-split-money.md)
+- [A log collector that stalled stopped every voter, and one that exited killed them](blocked-log-collector-stops-the-cluster.md)
 - [`bootstrap` failed on a healthy cluster once another operator had moved most of the voters](bootstrap-fails-after-moves.md)
 - [The commands took a withheld status for a true one](brief-status-reads-as-level-0.md)
+- [A pass with a broken invariant would have panicked every replica](broken-pass-would-panic-every-replica.md)
 - [A version outlasted its 101st failure, if those were bulky calls of a file](bulky-failures-outlast-a-probation.md)
 - [`go test` could show a cached pass after a change to the SDK](cached-pass-after-a-change.md)
 - [A call ran in a new history with the encoding of the lost one](call-runs-in-a-lost-encoding.md)
@@ -54,17 +69,21 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A caller could plant bytes that the next start took for damage, or replayed as the log](caller-forges-log-records.md)
 - [An ordinary caller could roll back sound rules, by the bulk of its arguments](caller-undoes-an-upgrade.md)
 - [`ccr --want 010` charged for eight](ccr-reads-a-padded-amount-as-octal.md)
+- [A change of sheet freed faulty code from its probation](change-of-sheet-frees-faulty-code-from-probation.md)
 - [A change of voters waited for ever if the voter that it talked to could not reach the learner](change-waits-at-a-voter-that-misses-the-learner.md)
 - [A repeated change of voters waited for ever if its client talked to the learner itself](change-waits-for-ever-at-the-learner.md)
 - [Keys that hash alike ended every replica, at every restart](chosen-keys-crash-every-replica-for-good.md)
 - [After a clean stop, one flipped bit in the last write discarded the whole log](clean-stop-costs-the-whole-log.md)
+- [The Go client backed off from `catching_up`](client-backs-off-from-catching-up.md)
 - [A client that was given an observer by its address took that observer's list of voters](client-believes-an-observer.md)
 - [The Go client kept the descriptions of a lost history's versions](client-keeps-lost-descriptions.md)
 - [Where observers outnumbered voters, the Go client never took a `not_relayed` call to a voter](client-never-takes-an-unlisted-call-to-a-voter.md)
 - [After an override, a client could follow a list of voters that the cluster had given up](client-takes-a-list-left-behind.md)
 - [The command line made one name or key of two that were not UTF-8](command-line-merges-names-and-keys.md)
 - [`rulebook console` gave any local user every record and the whole feed](console-filter-is-bypassed.md)
+- [`rulebook console` stayed with a replica that was cut off](console-stays-with-a-cut-off-replica.md)
 - [A keyed call that waited for a frozen replica's handshake ran a second time](copy-waits-for-its-handshake.md)
+- [A copy with a long deadline runs twice, and no replica can prevent it](copy-with-a-long-deadline-runs-twice.md)
 - [The documented recovery from a failed change of layout spoilt the remaining records](corrected-rules-keep-the-bad-conversion.md)
 - [A cut-off replica gave a revoked caller the feed and every record](cut-off-replica-gives-records-to-revoked.md)
 - [A voter that lagged answered calls while it was cut off from every other voter](cut-off-voter-answers.md)
@@ -72,19 +91,33 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A damaged salvaged feed was believed](damaged-salvaged-feed-is-believed.md)
 - [A dated request was charged twice across an upgrade, or a rise of `--keep-events`](dated-event-charged-twice.md)
 - [In two ways, a Diameter request with an Event-Timestamp was charged twice](dated-request-is-charged-twice.md)
+- [With the first name server dead, `status` and `backup` called every replica unreachable](dead-first-name-server-fails-status-and-backup.md)
 - [A stream's command with a deadline and no lifetime ran again, if a timely copy had a later deadline](deadline-alone-gets-no-grace.md)
 - [A leader that cannot hear may delay the election of the next](deaf-leader-delays-its-successor.md)
+- [A voter that was heard, but heard nobody, was never excused](deaf-voter-is-never-excused.md)
+- [A debit in money was charged as one message](debit-in-money-is-charged-as-one-message.md)
 - [A replica without a majority described a version by its number](describe-by-number-needs-no-majority.md)
+- [A dry run passed a misspelt `--expect-rise`](dry-run-passes-a-misspelt-expect-rise.md)
 - [`upgrade --dry-run` passed upgrades that were then refused](dry-run-passes-a-refused-upgrade.md)
+- [A row that an earlier upgrade kept left a record stuck for good](earlier-kept-row-leaves-a-record-stuck-for-good.md)
+- [Emptying a list left its kept rows](emptied-list-keeps-its-old-rows-and-a-mend-revives-them.md)
+- [With a site excused, a minority of empty disks stops the cluster for good](empty-disks-wait-for-an-excused-site.md)
 - [An empty `Idempotency-Key` counted as none](empty-header-is-no-key.md)
 - [`call --key ''` ran with no key](empty-key-is-no-key.md)
+- [A voter on an empty disk never joined across a cut link](empty-voter-never-joins-across-a-cut-link.md)
+- [An event in two units paid for only one](event-in-two-units-pays-for-only-one.md)
+- [With the quota overdrawn, a call's event was published before the timers that it saw](event-is-published-before-the-step-that-it-follows.md)
 - [A voter whose process had ended was never excused, if the leader had started since](evidence-lost-in-a-restart.md)
+- [The example clients hid that a call may have run](example-clients-hide-that-a-call-may-have-run.md)
 - [An exchange bills a bundled grant at the world's price](exchange-bills-a-bundled-grant-at-the-world-price.md)
 - [After a power cut, an excused voter that showed itself for a moment stopped the cluster](excused-voter-shows-up-after-a-power-cut.md)
 - [Expired receipts were freed by count, so their memory outgrew the quota](expired-receipts-outgrow-their-quota.md)
+- [An export did not mark the lines that rested on its own steps](export-does-not-mark-steps-that-it-ran.md)
+- [A failed probation paused an unrelated job](failed-probation-pauses-a-job.md)
 - [A failed save of the voters or the revoked names was not tried again](failed-save-counts-as-done.md)
 - [An archiver that kept failing removed every upload of the other](failing-archiver-deletes-the-others-snapshots.md)
 - [A fast clock has a request charged twice across the upgrade from release 1.1.0](fast-clock-charges-twice-across-upgrade.md)
+- [A fast network clock had a copy charged to the SIM's next holder](fast-network-clock-charges-a-copy-to-the-sims-next-holder.md)
 - [A replica's feed and status kept a result that a `resolve` had replaced](feed-keeps-a-replaced-result.md)
 - [A reader of the feed did not hear of changes of voters, and lost the cluster](feed-reader-loses-the-cluster.md)
 - [After an outage, a reader of the feed stayed long with a silent replica](feed-reader-stays-patient.md)
@@ -98,14 +131,20 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A voter whose override came to nothing halted when it returned, although it held nothing that was lost](founder-returns-late.md)
 - [`voters add` at the address of a former front door failed halfway, and could not be repeated](front-door-address-breaks-voters-add.md)
 - [A replica that stood still calls a sound request bad](frozen-replica-calls-a-body-late.md)
+- [With the quota overdrawn, a key whose timer repeats could soon not be deleted](full-quota-locks-a-key-whose-timer-repeats.md)
 - [A full quota refused reads in a migration](full-quota-refuses-reads.md)
+- [A gateway under a new name charged dated copies again](gateway-under-a-new-name-charges-a-dated-copy-again.md)
 - [A founder gave up an era that another voter held, and the cluster did not recover from a later power cut](given-up-era-stops-the-cluster-after-a-power-cut.md)
 - [The Go client dropped the fields behind an embedded pointer](go-client-drops-embedded-pointers.md)
+- [A Go client kept a dead second connection](go-client-keeps-a-dead-second-connection.md)
+- [The Go client misread a distant deadline](go-client-misreads-a-distant-deadline.md)
+- [The Go client voided a scheduled upgrade, and returned no error](go-client-silently-voids-a-scheduled-upgrade.md)
 - [Two errors of the Go client lacked the command's id, so the documented resend ran it again](go-error-loses-its-id.md)
 - [One replica's `gone` ended the exporter, although others had the writes](gone-while-a-replica-is-away.md)
 - [Grants lost their cover in the upgrade from release 1.1.0](grants-lose-cover-across-upgrade.md)
 - [In four ways, a grant of Lanterna's that was used in time went unpaid](grants-lose-their-cover.md)
 - [A roomy disk refused new records while an old snapshot was removed](growth-counts-twice-against-the-disk.md)
+- [A call that lay behind unread replies was dated afresh](grpc-call-behind-unread-replies-is-dated-afresh.md)
 - [While the quota of long receipts was full, one event made the gateway refuse every session](gy-full-event-quota-refuses-all-sessions.md)
 - [A Diameter grant is charged in another unit](gy-grant-is-charged-in-another-unit.md)
 - [Two services of one rating group were granted the same money twice](gy-grants-exceed-balance-in-one-rating-group.md)
@@ -123,7 +162,11 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Naming an answer's history raced with a change to the list of voters](history-named-in-a-race.md)
 - [HTTP/1 requests with thousands of headers took ten times the memory budget](http1-headers-escape-the-budget.md)
 - [Over HTTP/2, the feed and the answers to calls overwrote each other](http2-feed-and-answers-share-a-buffer.md)
+- [HTTP/2 reset requests that HTTP/1.1 answers](http2-resets-where-http1-answers.md)
+- [An idle Go client that was away from its first choice kept the log growing](idle-client-away-from-home-keeps-pinging.md)
 - [A report of nothing leaves the other gateway's grant reserved](idle-report-leaves-a-stale-grant.md)
+- [After hundreds of jobs with long arguments, `rulebook job` failed for good](job-command-fails-for-good-after-hundreds-of-jobs.md)
+- [A job could not be finished for the keys where it had failed](job-never-returns-to-the-keys-that-it-failed-for.md)
 - [A joined session bills on another group's terms](joined-session-bills-on-another-groups-terms.md)
 - [Joined usage with no grant lets money be granted twice](joined-usage-with-no-grant-lets-money-be-granted-twice.md)
 - [A joint report takes the cover of one that it has overtaken](joint-report-takes-an-overtaken-reports-cover.md)
@@ -131,8 +174,11 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a topic gained partitions, consumers dropped unread charges](kafka-added-partitions-drop-charges.md)
 - [An exporter that was behind at an override had to skip writes](kafka-cannot-catch-up-across-an-override.md)
 - [After an override that lost archived writes, the exporter could not fill in the kept ones](kafka-cannot-catch-up-after-a-lossy-override.md)
+- [A consumer booked a reversed write again](kafka-consumer-books-a-reversed-write-again.md)
 - [`kafka --archive` delivered the writes of another cluster's archive](kafka-delivers-another-historys-archive.md)
+- [The exporter named an index that it had only read](kafka-error-names-an-index-that-was-never-delivered.md)
 - [`rulebook kafka` exited if its brokers were away behind a proxy](kafka-exits-behind-a-proxy.md)
+- [An exporter resumed from another filter's cursor](kafka-exporter-resumes-from-another-filters-cursor.md)
 - [After Kafka refused a batch, later writes overtook it](kafka-later-writes-overtake-refused-ones.md)
 - [`kafka --after now` skipped the writes that were made while it waited for the brokers](kafka-now-moves-while-it-waits.md)
 - [The exporter panicked when it was stopped while it read from the archive](kafka-panics-while-filling-from-the-archive.md)
@@ -140,6 +186,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The exporter sent a result that a `resolve` had replaced](kafka-sends-a-result-that-resolve-replaced.md)
 - [A write of over 900,000 bytes reached Kafka shortened](kafka-shortens-a-large-write.md)
 - [An exporter that was behind at a restore skipped confirmed writes](kafka-skips-its-backlog-after-a-restore.md)
+- [The steps for Kafka after a salvage lost writes that were kept](kafka-steps-after-a-salvage-lose-kept-writes.md)
 - [One declined call stopped `rulebook kafka` for good](kafka-stopped-for-good-by-one-call.md)
 - [`rulebook kafka` took a failure of the store for another cluster's archive](kafka-takes-a-store-error-for-another-cluster.md)
 - [After four clocks had jumped ahead, `archive --keep` removed what it must keep](keep-follows-wrong-clocks.md)
@@ -154,6 +201,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A late copy of a Diameter request was charged again, and a late report was not charged at all](late-diameter-requests.md)
 - [A grant that was answered late stayed valid after its reservation had gone](late-grant-outlasts-its-cover.md)
 - [A late packet from a dead boot makes a good witness count for nothing](late-packet-voids-a-witness.md)
+- [A late session was refused though its account had forgotten nothing](late-session-is-refused-though-nothing-was-forgotten.md)
 - [After one slow batch, the leader ordered nothing for minutes or days](leader-sleeps-for-hours.md)
 - [A learner's key could depose every leader as soon as it was elected](learner-deposes-every-leader.md)
 - [A learner's key could make a voter answer its clients with other calls' receipts](learner-forges-a-voters-parcels.md)
@@ -165,23 +213,31 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A learner's key could give a voter its term or its snapshot](learners-word-on-terms-and-snapshots.md)
 - [One voter of an abandoned history stopped the serving cluster's newer voters](list-of-an-abandoned-history.md)
 - [In an existing data folder, every user of the machine could read the log](log-is-readable-by-all.md)
+- [A long report paid money for bundled grants](long-report-pays-money-for-bundled-grants.md)
 - [The longest request runs out of fuel if it is overtaken](longest-overtaken-request-runs-out-of-fuel.md)
 - [The longest request runs out of fuel after an upgrade](longest-request-runs-out-of-fuel.md)
 - [The longest request still runs out of fuel](longest-request-still-runs-out-of-fuel.md)
 - [A look-up could show an old record while its replica rebuilt its state](look-up-during-a-replay.md)
+- [A loss from before a reset stopped the exporter](loss-from-before-a-reset-stops-the-exporter.md)
 - [A voter whose admission was lost exited as removed, with the only copy of answered commands](lost-admission-hides-lost-commands.md)
+- [`lost` listed a job or an upgrade only by its kind](lost-does-not-say-which-job-or-upgrade-was-lost.md)
 - [`lost` gave a call the index of a copy that was refused](lost-gives-a-refused-copys-index.md)
 - [Nothing showed that an archive's last segments had been deleted](lost-last-segments-go-unseen.md)
 - [`lost` listed a resend of a kept command, and left out a key that had run twice](lost-list-is-wrong-for-keys.md)
 - [After an override had lost a raise of the level, every status hid that](lost-raise-cannot-be-repeated.md)
 - [Margins hold paid usage after the termination](margins-hold-paid-usage-after-the-termination.md)
 - [`status --may-restart` approved a voter that every answer needed](may-restart-approves-a-needed-voter.md)
+- [`status` approved a restart during which every call got `disk_full`, and was content while they did](may-restart-approves-a-restart-that-brings-disk-full.md)
+- [`status --may-restart` counted a voter whose disk hung](may-restart-counts-a-voter-whose-disk-hangs.md)
 - [A mended host's old word that it could not run a module failed the next upgrade](mended-hosts-old-refusal.md)
+- [A missed renewal shortened a bundle that was bought later](missed-renewal-shortens-a-bundle-bought-later.md)
+- [A mistyped `--home-mcc` billed home as the world](mistyped-home-mcc-bills-home-as-the-world.md)
 - [Revoking a mistyped name succeeds](mistyped-name-is-revoked.md)
 - [Gateways of two releases billed a bundle in money](mixed-gateways-bill-a-bundle-in-money.md)
 - [Moving the only voter stopped the archive, with no alarm](move-of-the-only-voter-strands-the-archiver.md)
 - [Giving up on the newcomer of a move removed the voter that it was to replace](move-removes-voter-after-giving-up.md)
 - [`voters move` said that nothing was changed, after it had made a step](move-says-that-nothing-was-changed.md)
+- [A power cut destroyed an archive that had just been moved](moved-archive-is-lost-in-a-power-cut.md)
 - [A disk that had moved since it last ran 1.1.0 was vouched for without force](moved-disk-from-1.1.0-needs-no-force.md)
 - [A caller whose name was later given to a voter could never be revoked](name-that-can-never-be-revoked.md)
 - [A key that was reused for another command got the first one's answer, once in 2^32 times](narrow-fingerprint.md)
@@ -206,6 +262,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One 404 from a balancer made a gap in the archive](one-404-makes-a-gap-in-the-archive.md)
 - [In a migration, one call of hostile rules can hold every replica for seconds](one-call-converts-for-seconds.md)
 - [One caller could have everybody's writes refused, and held the long quota for thirty days after it was revoked](one-caller-fills-the-receipts.md)
+- [In a cluster that had grown, one fast clock moved logged time for good](one-fast-clock-moves-the-time-and-a-key-pays-twice.md)
 - [After one answered ping, the archiver could wait with no state for its snapshots](one-ping-leaves-the-keeper-waiting.md)
 - [With a site of three lost, one reboot stops the cluster, although four sound voters are connected](one-reboot-stops-a-majority.md)
 - [One service's report releases the earlier gateway's grant to several](one-service-releases-a-joint-old-grant.md)
@@ -213,6 +270,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Open HTTP calls alone could fill the budget, and have connections closed](open-calls-fill-the-budget.md)
 - [A shortage of open files still halted a voter that was new to its machine](open-files-still-halt-a-new-voter.md)
 - [A voter that ran out of open files halted until it was restarted](out-of-open-files-halts-a-voter.md)
+- [Timers that stayed overdue through many upgrades made all calls wait for the compiler](overdue-timers-outlast-the-compiled-modules.md)
 - [A power cut during an override stopped the cluster, even when every voter returned on its true disk](override-cut-short.md)
 - [A report that 65 requests had overtaken got 2001, and was not charged](overtaken-report-gets-2001-uncharged.md)
 - [An archiver's own abandoned upload took the room of every later snapshot](own-abandoned-upload-blocks-every-snapshot.md)
@@ -222,11 +280,15 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A voter that had halted for a failed log panicked when its leader's connection closed](panic-after-a-failed-log.md)
 - [An override failed, or began a history every second, while one of its voters caught up](pardon-of-a-laggard.md)
 - [An observer that had been paused gave a revoked caller the feed for another ten seconds](paused-observer-renews-its-lease.md)
+- [A paused migration's progress left out what calls had converted](paused-pass-shows-stale-progress.md)
 - [A pooled account cuts calls in the upgrade](pooled-account-cuts-calls-in-the-upgrade.md)
 - [A pooled account's session gets 4010 in the upgrade](pooled-session-gets-4010-in-the-upgrade.md)
+- [A power cut after init emptied the .gitignore that guards the keys](power-cut-after-init-lets-git-take-the-keys.md)
+- [A power cut took a finished batch's answers](power-cut-loses-a-finished-batchs-answers.md)
 - [Replicas forgot an archive at a restart, and an unmounted one was begun again](power-cut-makes-a-gap-in-the-archive.md)
 - [Removing an excused voter ended its excusal, so a power cut at that moment waited for it for ever](power-cut-while-removing-the-excused.md)
 - [Four connected voters did not serve, because one of them had been silent for five seconds](price-of-an-excusal.md)
+- [A learner with a hung disk was promoted, which stopped the cluster](promotion-of-a-learner-with-a-hung-disk-stops-the-cluster.md)
 - [The leader gave a vote to a newcomer that had the log but no state, and the cluster stopped answering](promotion-of-a-loading-newcomer.md)
 - [A resend in another spelling was refused as `id_reused`](protobuf-zero-makes-a-resend-id-reused.md)
 - [A founder that had stayed up changed the history's name after its override had come to nothing](proven-founder-renames-the-history.md)
@@ -238,54 +300,82 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a `resolve`, a quiet cluster's archive could not be restored for minutes](quiet-archive-stays-behind-a-resolve.md)
 - [A quiet spell hid the present traffic from a rehearsal](quiet-spell-hides-the-traffic.md)
 - [The quotas can allow more than the machines' memory holds](quotas-above-the-memory.md)
+- [`rulebook quotas` showed a cut-off replica's figures as the cluster's](quotas-shows-a-cut-off-replicas-stale-figures.md)
 - [`level --raise` did not check archivers](raise-does-not-check-archivers.md)
 - [A raise passed over an archiver that the voters had only heard of](raise-ignores-an-archive-known-by-hearsay.md)
 - [`level --raise` and `quotas` passed over an observer that nobody fed](raise-passes-an-unfed-observer.md)
+- [The raise to level 5 brought back timers' code that a repair had replaced](raise-to-level-5-undoes-a-repair-of-timers.md)
 - [The Go client dropped the deadline of a read](read-ignores-its-deadline.md)
+- [Under a full quota, a repair took back a balance that had been answered](read-under-a-full-quota-is-taken-back-by-a-repair.md)
 - [`lost` and `salvage` could cost a replica its log](reading-a-log-sets-it-aside.md)
 - [`/readyz` could say "serving" just after a stall, when the replica did not](ready-after-a-stall.md)
 - [From 32 GiB of receipts, the index led to the wrong places](receipt-references-wrap.md)
 - [A refused call kept the encoding of a lost history](refused-call-keeps-a-lost-encoding.md)
+- [Under `disk_full`, calls with a misspelt field went on filling the log, until a majority halted](refused-calls-fill-the-disks-until-voters-halt.md)
 - [An event that paid nothing got 2001](refused-event-gets-2001.md)
 - [After one refused upgrade, the lead never moved again](refused-module-pins-the-leader.md)
 - [After a large batch, a rehearsal had only a few hundred calls](rehearsal-after-a-large-batch-has-few-calls.md)
+- [A rehearsal passed a monthly renewal that panics](rehearsal-passes-a-renewal-that-panics.md)
+- [A rehearsal passed a reply that Go callers could not read](rehearsal-passes-a-reply-that-go-callers-cannot-read.md)
+- [A rehearsal passed rules that then refused every call in JSON](rehearsal-passes-rules-that-refuse-every-json-call.md)
+- [A rehearsal passed calls, prices and failures that it had not compared](rehearsal-passes-what-it-left-out.md)
+- [A rehearsal left out keys with many overdue timers](rehearsal-skips-keys-that-are-catching-up.md)
 - [After a rotation, a voter on a new machine had no proof of its promotion](reissued-voter-loses-its-promotion.md)
 - [A replica kept a revocation that an override had lost](rejoin-keeps-a-lost-revocation.md)
+- [Removing a voter beside a hung disk stopped the cluster](removal-beside-a-hung-disk-stops-the-cluster.md)
+- [A removal that was accepted just after a silent death stayed `leaving` for good](removal-stays-leaving-and-blocks-moves-and-upgrades.md)
 - [A founder that missed a removal renames the history](removed-voter-makes-a-founder-rename.md)
 - [A removed voter that knew only removed voters ran on for ever](removed-voter-runs-on.md)
 - [A removed voter's key made itself a voter's again, or stopped every voter](removed-voters-key-returns.md)
+- [A renewal that fell due under v5 paid a later price](renewal-missed-under-v5-pays-a-later-price.md)
 - [A repair could not be rolled back by hand while its migration ran](repair-cannot-be-rolled-back.md)
+- [A repair put the conversion before overdue timers](repair-of-a-migration-drops-overdue-timers.md)
+- [A repair during a job swapped the job and a retried timer](repair-runs-a-job-and-a-timer-in-either-order.md)
 - [A repair lifted the pause of the sweep](repair-unpauses-the-sweep.md)
 - [Below level 3, a repair that was run twice defeated its probation](repeated-repair-defeats-rollback.md)
 - [Running an upgrade twice made its rollback return to the same rules](repeated-upgrade-defeats-rollback.md)
+- [An upgrade that was run twice passed rules that declined every call](repeated-upgrade-passes-rules-that-decline-every-call.md)
 - [An upgrade that was run again succeeded while its migration ran, or was stuck](repeated-upgrade-returns-early.md)
 - [A report on one service did not draw on a grant that was made to several](report-on-part-of-a-grant-is-uncovered.md)
+- [A request that ran out of fuel lost its usage](request-out-of-fuel-loses-its-usage.md)
 - [A resend of a removed method was refused in its key's last minute](resend-refused-in-a-keys-last-minute.md)
 - [`resolve` contradicted what a learner or an observer had released](resolve-contradicts-an-observer.md)
 - [`resolve` contradicted an answer that had been given](resolve-forgets-an-answer.md)
 - [The snapshot of a `resolve` that was overtaken passed as attested](resolve-overtaken-keeps-its-snapshot.md)
 - [A restart erased the only record of answered commands that an override lost](restart-forgets-the-dropped-commands.md)
+- [One restart of a voter that was short of disk lifted the ceiling for good, and that voter halted](restart-of-a-short-voter-lifts-the-disk-ceiling.md)
 - [A replica that restarted often never trimmed its log](restarts-keep-the-log-for-ever.md)
 - [On slow cores, the drill's test of a restore hung](restore-drill-hangs-on-slow-cores.md)
 - [A restore let a scheduled upgrade lapse, and the cluster charged by the old rules](restore-drops-scheduled-upgrade.md)
 - [A restore left out the whole log if the archive's folder vanished while it loaded](restore-ends-early-in-silence.md)
+- [After a restore, a conversion's events came again with another time](restored-conversion-is-not-recognized-as-a-repeat.md)
 - [After a restore had cancelled a schedule, the feed could not be read from the restored index](restored-index-is-off-by-one.md)
+- [Resuming a migration rewrote the verdict of a version that had been rolled back](resume-rewrites-a-rolled-back-versions-verdict.md)
 - [A retired archive came back through a learner](retired-archive-returns-through-a-learner.md)
+- [A returning voter never caught up, because its own old log left no room for the snapshot](returning-voter-keeps-useless-log-and-never-catches-up.md)
 - [A voter that had slept kept dropping a newcomer at a reused address](reused-address-keeps-a-majority-apart.md)
+- [Another request under a used number got 2001, and was never charged](reused-number-gets-2001-and-is-never-charged.md)
 - [`revoke` did not wait for an observer that had just been cut off](revoke-does-not-wait-for-a-cut-off-observer.md)
 - [`revoke` did not wait for a learner that was cut off](revoke-does-not-wait-for-a-learner.md)
 - [`revoke` did not wait for a voter that was cut off, and then removed](revoke-does-not-wait-for-a-removed-voter.md)
+- [`revoke` left out its alarm of void promotions if the replica stalled just then](revoke-omits-its-alarm-after-a-stall.md)
 - [A replica that reached nobody answered revoked archivers and observers](revoked-archivers-and-observers-are-answered.md)
 - [A revoked caller made a replica take 2.8 GB, with gRPC requests that it may not make](revoked-caller-escapes-the-budget-by-grpc.md)
 - [A replica that reaches no voter still obeys a revoked name](revoked-name-at-a-replica-that-reaches-nobody.md)
 - [A majority did not serve once the operator who had promoted two of it was revoked](revoked-signer-stops-a-majority.md)
 - [A rewrite could grow the records to many times their quota, and its rehearsal passed](rewrite-outgrows-the-quota-unseen.md)
+- [A rewrite or a job could begin over timers that awaited a repair](rewrite-over-held-timers-runs-the-faulty-code.md)
 - [Moving a damaged last segment away made a gap in the archive](rewritten-last-segment-makes-a-gap.md)
 - [Two rival overrides drew the same era once in two million times](rival-overrides-share-an-era.md)
 - [A roll by the runbook lost the feed for a reader that was behind](roll-loses-the-feed.md)
+- [A rollback to v5 dropped the usage of sessions by IMSI](rollback-to-v5-drops-usage-of-imsi-sessions.md)
+- [After a rollback to v5, an active subscriber's credit expired](rollback-to-v5-lets-an-active-subscribers-credit-expire.md)
 - [The conversion of a repair that was rolled back went on rewriting records](rolled-back-repair-goes-on-converting.md)
+- [A repair that was rolled back still ran every step that had been due](rolled-back-repair-still-runs-its-steps.md)
+- [A rolling change of `--rating-group` dropped granted usage](rolling-change-of-rating-group-drops-granted-usage.md)
 - [A rotation took a voter for a learner, by a file that nothing brought up to date](rotation-trusts-a-stale-list.md)
 - [The S3 store trusted its library's defaults](s3-store-and-its-library.md)
+- [`salvage --archive` took an archiver's pruning for damage, and left out answered calls that the archive held](salvage-beside-a-pruning-archiver-drops-archived-calls.md)
 - [A salvaged feed began after the archive had ended](salvage-feed-leaves-a-hole-after-the-archive.md)
 - [`salvage --archive` gave up if the survivor wrote a snapshot](salvage-gives-up-at-a-new-snapshot.md)
 - [`salvage` said nothing of a survivor that had halted](salvage-hides-a-halted-survivor.md)
@@ -299,11 +389,19 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A schedule was refused for good, for a reason that did not matter or would pass](schedule-lapses-needlessly.md)
 - [A scheduled upgrade lapsed because the active version had failed its probation](schedule-lapses-unannounced.md)
 - [Calls ran the old version after the time of a scheduled upgrade](schedule-waits-past-its-time.md)
+- [The time went back within a key, after a scheduled conversion](scheduled-conversion-sees-a-later-time-than-its-timers.md)
+- [A repair that was scheduled for a migration stopped a later job](scheduled-repair-takes-over-a-later-job.md)
 - [An idle archiver chained on to a segment that had been replaced](second-archiver-breaks-the-chain-after-a-rewrite.md)
+- [A call that began again was given its answers by position alone](second-attempt-of-a-call-is-replayed-by-position.md)
+- [A second caller pushed the disks' ceiling up, until every call got `disk_full`, and that did not end](second-caller-ratchets-the-disk-ceiling-until-disk-full.md)
 - [A second `vouch` passed over an observer of the first history](second-vouch-passes-over-an-observer.md)
 - [`serve --data` on a folder that was no replica's moved its files away, and deleted the large ones](serve-destroys-a-foreign-folder.md)
 - [A service released the grant of the rating group with its number](service-releases-a-rating-groups-grant.md)
+- [A price file was keyed by its row numbers](sheet-is-keyed-by-the-wrong-column.md)
+- [A sheet refused the documented guard for zeros](sheet-refuses-the-documented-guard-for-zeros.md)
+- [A sheet's title was taken for its header](sheet-title-is-taken-for-the-header.md)
 - [A cluster can have only 63 voters in its life](sixty-three-voters.md)
+- [A slow backup replaced a newer one of the same name](slow-backup-replaces-a-newer-one.md)
 - [With a slow clock, a new history's writes may look like repeats in Kafka](slow-clock-lowers-kafka-order.md)
 - [After a restart with a slow clock, a keyed call ran twice](slow-clock-runs-a-key-twice.md)
 - [A copy of a snapshot was cut off although it was getting on](slow-copies-are-cut-off-for-ever.md)
@@ -316,18 +414,31 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The remains of a grant kept a service from the one that it shared](spent-grant-blocks-borrowing.md)
 - [A flipped bit in one replica's memory reached a look-up, and the feed](spoilt-memory-reaches-lookup-and-feed.md)
 - [The rest of an old gateway's grant stayed reserved, and a bundle was billed in money](stale-grant-bills-a-bundle-in-money.md)
+- [The statement left out renewals, jobs and charges by IMSI](statement-leaves-out-renewals-and-imsi-charges.md)
 - [The status advised `resolve` for a moment before it could be used](status-advises-resolve-too-soon.md)
+- [`status` called the only voter between two sites spare](status-calls-the-only-bridge-spare.md)
+- [`status` counted on a witness that had been deleted](status-promises-a-restart-after-the-witness-is-gone.md)
 - [After an override had lost the first removal, commands kept the lost list of voters](status-wait-misses-a-voter-after-a-lost-removal.md)
+- [The manual had readers drop a step that ran again with another result](step-that-runs-again-differently-is-dropped-as-a-copy.md)
+- [A job's steps went to another partition than their keys' calls](steps-of-a-job-go-to-another-partition.md)
 - [A stop waited for every module that was queued for the compiler](stop-waits-for-the-compiler.md)
 - [A clean stop during the load of the state lost the feed](stop-while-loading-loses-the-feed.md)
 - [An archiver that was stopped just after an outage did not catch up](stopped-archiver-gives-up-too-soon.md)
+- [A stopped gateway dropped its requests after five seconds](stopped-gateway-drops-its-requests-after-five-seconds.md)
 - [One jump of the store's clock made an archive lose its past](store-clock-jump-prunes-archive.md)
 - [A write that was answered ok could leave a record that nothing could read, convert or delete](stored-record-can-never-be-read.md)
 - [A stranger made a replica take several times its budget, in unfinished handshakes](strangers-handshakes-escape-the-budget.md)
 - [A stranger with no credentials kept voters at different sites from connecting](strangers-keep-voters-apart.md)
+- [A change of voters that lost its new majority was blamed on restarts](stuck-change-of-voters-is-blamed-on-restarts.md)
+- [`swap_sim` gave away another subscriber's IMSI](swap-sim-takes-another-subscribers-imsi.md)
+- [A swapped SIM still spent if its number was sent too](swapped-sim-still-spends-if-the-number-is-sent-too.md)
+- [A sweep that short disks paused stayed paused once there was room](sweep-awaits-room-after-a-quota-returns.md)
+- [The test kit accepted an upgrade that the cluster refused](test-kit-accepts-an-upgrade-that-the-cluster-refuses.md)
 - [Some fault tests asked for less than is promised](tests-that-asked-too-little.md)
+- [The frozen leader of an abandoned history halted the majority, if it thawed after their power cut](thawed-leader-of-an-abandoned-history-halts-the-majority.md)
 - [A replica that had been frozen gave a revoked caller records as it thawed](thawed-replica-gives-records-to-revoked.md)
 - [A copy that was sent before `kept_until` ran again, if it reached the log after it](timely-resend-runs-twice.md)
+- [A timer could be set and cancelled under an empty or overlong key](timer-is-set-under-a-bad-key.md)
 - [The totals passed a returning table that lost its money, and blocked the sound one](totals-pass-a-returning-table-that-loses-its-money.md)
 - [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](two-archivers-race-with-retention.md)
 - [Two different names in a JSON call reached the rules as one](two-names-in-json-become-one-account.md)
@@ -358,6 +469,8 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`vouch` said that a learner was ahead of the voter that fed it](vouch-takes-a-learner-for-ahead.md)
 - [A witness that a vouched voter left on another machine could undo the override's answers](vouched-voter-left-a-witness.md)
 - [`status --wait` could succeed, and print that a voter does not serve](wait-succeeds-and-shows-a-missing-voter.md)
+- [5000.0 was refused as not a whole number](whole-number-with-a-point-is-refused.md)
 - [A valid module of 3 KB halted every replica, and one of 41 KB took 1.6 GB to compile](wide-calls-halt-every-replica.md)
 - [A gateway that had stood still gave out a grant whose reservation had expired](woken-gateway-grants-without-cover.md)
+- [`upgrade --yes` accepted a final rewrite that emptied a field](yes-accepts-a-final-rewrite-that-empties-a-field.md)
 - [Arguments full of zeros held up the log](zeros-hold-up-the-log.md)
