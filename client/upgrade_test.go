@@ -152,6 +152,9 @@ func TestUpgradeRefusedStuckAndRepaired(t *testing.T) {
 	if stuck := wantError(t, <-ended, "records_stuck", false); !strings.Contains(stuck.Message, `"poison"`) {
 		t.Errorf("the error does not name the record: %v", stuck)
 	}
+	if o, err := caller.Outlook(ctx); err != nil || o.Migration.Stuck != 1 || len(o.Migration.StuckKeys) > 0 {
+		t.Errorf("a caller is told %+v, %v", o.Migration, err)
+	}
 	if progress.Version != 3 || progress.Total != 21 || progress.Converted != 20 || progress.Stuck != 1 {
 		t.Errorf("got %+v", progress)
 	}

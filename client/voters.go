@@ -19,7 +19,7 @@ import (
 // and a Status shows when it has. A change that was made already is no error. `rulebook voters` puts the steps together.
 func (c *Client) ChangeVoters(ctx context.Context, change voters.Change) (list voters.List, err error) {
 	m := change.Member
-	request := &api.ChangeVotersRequest{Step: string(change.Step), Name: m.Name, Site: m.Site, Client: m.Client, Peer: m.Peer, Force: change.Force, Successor: change.Successor}
+	request := &api.ChangeVotersRequest{Step: string(change.Step), Name: m.Name, Site: m.Site, Client: m.Client, Peer: m.Peer, Force: change.Force, Successor: change.Successor, RotateLater: change.RotateLater}
 	err = c.voters().invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) (err error) {
 		if request.Order, err = c.sign(ctx, rpc, change); err != nil {
 			return err

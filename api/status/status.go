@@ -134,6 +134,8 @@ type Status struct {
 	Revoked []string `json:"revoked,omitempty"`
 	// RemovedWithKeys are the voters that were removed since the credentials were last rotated. After three, no other can be.
 	RemovedWithKeys []string `json:"removed_with_keys,omitempty"`
+	// Unremovable are the voters whose removal must wait for a rotation even sooner, since with those they were once a majority.
+	Unremovable []string `json:"unremovable,omitempty"`
 	// Orders are the signed promotions and removals in its state.
 	Orders []Order `json:"orders,omitempty"`
 	// Relays are the calls that observers may pass on. It is empty in an old cluster that has no list, where they may pass on any.

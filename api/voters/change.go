@@ -26,6 +26,9 @@ type Change struct {
 	Member Member
 	// Force allows a change after which the cluster no longer survives the loss of any one site.
 	Force bool
+	// RotateLater allows a removal that should wait for a rotation, short of a fourth. It is off because the removed voters could then
+	// answer as a cluster of their own. Set it if their disks and keys are destroyed. See journal/bugs/limit-on-removals-misses-small-clusters.md.
+	RotateLater bool
 	// Successor names the member that replaces the one to remove, if any does.
 	Successor string
 }

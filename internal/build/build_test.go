@@ -111,6 +111,22 @@ func main() {
 	}
 }
 
+func TestALibraryThatWantsRandomnessIsWarnedOf(t *testing.T) {
+	library := project(t, `package ids; import "crypto/rand"; func New() string { return rand.Text() }`)
+	rules := project(t, `package main; import "example.org/ids"; func main() { ids.New() }`)
+	for folder, text := range map[string]string{
+		library: "module example.org/ids\ngo 1.26",
+		rules:   "module rules\ngo 1.26\nrequire example.org/ids v0.0.0\nreplace example.org/ids => " + library,
+	} {
+		if err := os.WriteFile(filepath.Join(folder, "go.mod"), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := Warnings(Sources(t.Context(), rules)); len(got) != 1 || !strings.HasPrefix(got[0], "example.org/ids imports crypto/rand") {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestTimeZonesAreWarnedOfUntilTheyAreImported(t *testing.T) {
 	for imports, want := range map[string]int{`"time"`: 1, `"time"; _ "time/tzdata"`: 0} {
 		rules := project(t, `package main; import (`+imports+`); func main() { time.LoadLocation("Europe/Rome") }`)

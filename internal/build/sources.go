@@ -18,6 +18,7 @@ import (
 type Package struct {
 	Dir, ImportPath     string
 	GoFiles, EmbedFiles []string
+	Imports             []string
 	Deps                []string // all that it imports, however indirectly
 	Module              struct {
 		Main  bool // whether it is the author's own, and not a library's
@@ -27,7 +28,7 @@ type Package struct {
 
 // Sources lists the packages of the rules in a folder. Of a .wasm file there are none.
 func Sources(ctx context.Context, rules string) (packages []Package) {
-	listed, _ := toolchain{}.command(ctx, rules, "list", "-deps", "-json=Dir,ImportPath,GoFiles,EmbedFiles,Deps,Module,Standard").Output() // the build explains any trouble
+	listed, _ := toolchain{}.command(ctx, rules, "list", "-deps", "-json=Dir,ImportPath,GoFiles,EmbedFiles,Imports,Deps,Module,Standard").Output() // the build explains any trouble
 	for decoder := json.NewDecoder(bytes.NewReader(listed)); ; {
 		var p struct {
 			Package
@@ -59,13 +60,16 @@ const (
 	noZones   = `finds no time zones: use time.FixedZone, or import _ "time/tzdata"`
 )
 
-// Warnings names each place where the author's own packages meet a pitfall. They are only advice:
+// Warnings names each place where the author's own packages meet a pitfall, and each library that wants randomness. They are only advice:
 // the sandbox gives the same answer on every replica, whatever rules do.
 func Warnings(packages []Package) (warnings []string) {
 	files := token.NewFileSet()
 	zones := slices.ContainsFunc(packages, func(p Package) bool { return slices.Contains(p.Deps, "time/tzdata") })
 	for _, p := range packages {
 		if !p.Module.Main {
+			if slices.Contains(p.Imports, "crypto/rand") { // as for a UUID
+				warnings = append(warnings, fmt.Sprintf("%s imports crypto/rand, which %s", p.ImportPath, notRandom))
+			}
 			continue
 		}
 		for _, name := range p.GoFiles {

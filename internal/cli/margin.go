@@ -21,6 +21,9 @@ func showMargin(w io.Writer, s *client.Status) {
 		fmt.Fprintf(w, "Excused while away, and readmitted on return: %s\n", strings.Join(s.Excused, ", "))
 	}
 	showRemovals(w, s.RemovedWithKeys)
+	if len(s.Unremovable) > 0 && len(s.RemovedWithKeys) < cluster.MostRemovals {
+		fmt.Fprintf(w, "They must be rotated before any of %s is removed or moved.\n", strings.Join(s.Unremovable, ", "))
+	}
 	m := s.Margin
 	if m == nil || len(m.Restart) == 1 {
 		return
@@ -60,7 +63,7 @@ func showRemovals(w io.Writer, removed []string) {
 	if err := cluster.CheckRemovals(removed); err != nil {
 		fmt.Fprintf(w, "No more voters can be removed or moved: %v.\n", err)
 	} else if len(removed) > 0 {
-		fmt.Fprintf(w, "Removed, with keys that are still good: %s. After %d more, the credentials must be rotated.\n", strings.Join(removed, ", "), cluster.MostRemovals-len(removed))
+		fmt.Fprintf(w, "Removed, with keys that are still good: %s. After %d more at most, the credentials must be rotated.\n", strings.Join(removed, ", "), cluster.MostRemovals-len(removed))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 )
@@ -43,6 +44,9 @@ func (c *migrationCommand) Run(ctx context.Context, out *output) error {
 	o, err := cluster.Outlook(ctx)
 	if err != nil {
 		return err
+	}
+	if config, _ := c.config(); c.Action == "stuck" && config.Credentials != nil && config.Credentials.Role != "operator" {
+		return &client.Error{Code: api.CodeForbidden, Message: "listing the stuck records needs an operator's credentials. `rulebook migration` counts them"}
 	}
 	return out.result(map[string]any{"migration": o.Migration}, func(w io.Writer) { c.show(w, out, o.Migration) })
 }

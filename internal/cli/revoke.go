@@ -72,6 +72,9 @@ func (c *revokeCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	answered := time.Now()
+	if err := c.noteRevoked(c.Name); err != nil { // credentials may be kept where nothing can be written
+		out.say("The name could not be noted, so check that it is still revoked after any `rulebook vouch`: %v", err)
+	}
 	c.warnOfVoidOrders(ctx, connection, report.Index, out)
 	report.Pending = c.unconfirmed(ctx, config, members).names()
 	awaited := report.Pending

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 )
@@ -35,7 +38,7 @@ var afterRotating = map[cluster.Step]string{
 	cluster.Retire: "Once the replicas have theirs, nothing that the old authority signed is admitted.",
 }
 
-func (c *rotateCommand) Run(out *output) error {
+func (c *rotateCommand) Run(ctx context.Context, out *output) error {
 	if !exists(c.Dir) {
 		return fmt.Errorf("there is no folder %s: --dir must hold the authority that `rulebook init` made", c.Dir)
 	}
@@ -45,9 +48,14 @@ func (c *rotateCommand) Run(out *output) error {
 	}
 	defer dir.close()
 	step := cluster.Step(c.Step)
+	if step != cluster.Retire { // which keeps the list of the step before
+		if err := c.learnVoters(ctx); err != nil {
+			out.say("The cluster could not be asked for its voters, so each one that %s lists gets a new key: %v", filepath.Join(c.Dir, cluster.FileName), err)
+		}
+	}
 	next := afterRotating[step]
 	if step == cluster.Retire && !cluster.Rotating(c.Dir) { // it is allowed, to finish one that was interrupted
-		next = "But no rotation was under way, so the authority is the same, and this shuts nobody out. To begin one, run `rulebook rotate trust`."
+		next = "But no rotation was under way, so the authority is the same, and this shuts nobody out, unless it completes a `retire` that was interrupted. To begin one, run `rulebook rotate trust`."
 	}
 	if step == cluster.Retire && !c.Force {
 		if err := checkNoLearner(c.Dir); err != nil {
@@ -67,6 +75,21 @@ func (c *rotateCommand) Run(out *output) error {
 		fmt.Fprintln(w, "Hand them out, and restart each holder: replicas one at a time.")
 		fmt.Fprintln(w, next)
 	})
+}
+
+// learnVoters brings the folder's list up to date, so that no removed voter gets a new key.
+func (c *rotateCommand) learnVoters(ctx context.Context) error {
+	folders, err := cluster.OperatorFolders(c.Dir)
+	if err == nil {
+		err = errors.New("no replica that serves has answered an operator's credentials from that folder")
+	}
+	for _, folder := range folders {
+		files := voterChange{Dir: c.Dir, target: target{Credentials: folder, Timeout: statusWithin}}
+		if _, members, unreached := files.survey(ctx); unreached == nil && members.lead().is(status.Serving) {
+			return files.record(members.servedVoters())
+		}
+	}
+	return err
 }
 
 // checkNoLearner guards the step that voids the signed orders, after which only its certificate shows that a member was promoted.

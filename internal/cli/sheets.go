@@ -88,7 +88,7 @@ func (c *upgradeCommand) nextModule(ctx context.Context, cluster *client.Client)
 	} else if d, err = describeModule(module); err != nil {
 		return nil, nil, err
 	}
-	if d.MentionsParts() && !active.description.MentionsParts() {
+	if d.MentionsParts() && !hasHadParts(ctx, cluster, active.number) {
 		warnings = append(warnings, "these are the first rules with parts, which a Go client of release 1.2.0 or earlier cannot call. Rebuild every program that uses one first")
 	}
 	if len(d.Sheets) > 0 && c.Replaces > active.number {
@@ -99,6 +99,16 @@ func (c *upgradeCommand) nextModule(ctx context.Context, cluster *client.Client)
 	}
 	module, more, err := c.fill(module, d, active.Set)
 	return module, append(warnings, more...), err
+}
+
+// hasHadParts only decides a warning, so a version that cannot be described counts as having none.
+func hasHadParts(ctx context.Context, cluster *client.Client, active uint32) bool {
+	for version := active; version > 0; version-- {
+		if d, _, err := cluster.Describe(ctx, version); err != nil || d.MentionsParts() {
+			return err == nil
+		}
+	}
+	return false
 }
 
 // Validate is called by the parser.
@@ -152,36 +162,40 @@ Text that a spreadsheet would take for a number, a date or a formula has an apos
 }
 
 func (c *sheetsCommand) Run(ctx context.Context, out *output) error {
-	cluster, _, err := c.connect(ctx)
+	cluster, err := c.connectToCall(ctx)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	v, err := fetchSheets(ctx, cluster, c.Version)
+	v, sheets, err := c.download(ctx, cluster)
+	s, found := sheets[c.Name]
 	switch {
 	case err != nil:
 		return err
 	case c.Name == "":
-		return v.list(out)
-	case v.Set[c.Name] == nil:
-		return fmt.Errorf("the rules of version %d %w", v.number, v.Lacks(c.Name))
+		return v.list(out, sheets)
+	case !found:
+		names := sheet.Set{}
+		for name := range sheets {
+			names[name] = nil
+		}
+		return fmt.Errorf("the rules of version %d %w", v.number, names.Lacks(c.Name))
 	}
-	s := v.Set[c.Name]
 	if out.json {
-		return out.result(map[string]any{"version": v.number, "name": c.Name, "rows": s.Len(), "csv": string(s.CSV())}, nil)
+		return out.result(map[string]any{"version": v.number, "name": c.Name, "rows": s.rows, "csv": string(s.csv)}, nil)
 	}
 	var to io.Writer = os.Stdout
 	if isTerminal(os.Stdout) {
 		to = harmless{to}
 	}
-	_, err = to.Write(s.CSV())
+	_, err = to.Write(s.csv)
 	return err
 }
 
-func (v versionSheets) list(out *output) error {
+func (v versionSheets) list(out *output, sheets map[string]downloadedSheet) error {
 	listed := []map[string]any{}
 	for _, s := range v.description.Sheets {
-		listed = append(listed, map[string]any{"name": s.Name, "rows": v.Set[s.Name].Len(), "key": v.Set[s.Name].KeyColumn, "row": s.Row.String()})
+		listed = append(listed, map[string]any{"name": s.Name, "rows": sheets[s.Name].rows, "key": sheets[s.Name].key, "row": s.Row.String()})
 	}
 	return out.result(map[string]any{"version": v.number, "sheets": listed}, func(w io.Writer) {
 		if len(listed) == 0 {
@@ -190,7 +204,7 @@ func (v versionSheets) list(out *output) error {
 		}
 		fmt.Fprintln(w, "SHEET\tROWS\tKEY\tFIELDS")
 		for _, s := range v.description.Sheets {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%v\n", s.Name, count(uint64(v.Set[s.Name].Len())), v.Set[s.Name].KeyColumn, s.Row)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%v\n", s.Name, count(uint64(sheets[s.Name].rows)), sheets[s.Name].key, s.Row)
 		}
 	})
 }

@@ -65,6 +65,9 @@ func Rotate(dir string, step Step) ([]Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := widen(dir, holders); err != nil {
+		return nil, err
+	}
 	folder := filepath.Join(dir, AuthorityFolder)
 	if err := advance(folder, f.ID, step); err != nil {
 		return nil, err
@@ -144,7 +147,9 @@ func findHolders(dir string, cluster File) (holders []holder, err error) {
 		if h.Role == Voter && cluster.Removed(h.Name) {
 			continue // its key must end with the old authority
 		}
-		if h.file, err = Load(filepath.Join(h.folder, FileName)); err != nil {
+		if h.file, err = Load(filepath.Join(h.folder, FileName)); h.Role == Voter && errors.Is(err, os.ErrNotExist) {
+			h.file = cluster // An interrupted step was making the folder.
+		} else if err != nil {
 			return nil, err
 		}
 		h.grant = GrantOf(h.Role, certificates[0])
@@ -156,6 +161,21 @@ func findHolders(dir string, cluster File) (holders []holder, err error) {
 		}
 	}
 	return holders, nil
+}
+
+// OperatorFolders returns those in a cluster's folder.
+func OperatorFolders(dir string) (folders []string, err error) {
+	f, err := Load(filepath.Join(dir, FileName))
+	if err != nil {
+		return nil, err
+	}
+	holders, err := findHolders(dir, f)
+	for _, h := range holders {
+		if h.Role == Operator {
+			folders = append(folders, h.folder)
+		}
+	}
+	return folders, err
 }
 
 // Authorities returns short names for the authorities that the holder trusts.

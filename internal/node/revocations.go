@@ -62,6 +62,7 @@ func (n *Node) Revocations() *cluster.Revocations { return &n.revoked.Revocation
 func (n *Node) describeOrders(s *status.Status, catalog *machine.Catalog) {
 	if n.credentials != nil {
 		s.RemovedWithKeys = n.credentials.RemovedWithKeys(catalog.Voters, catalog.NeverVoted)
+		s.Unremovable = n.credentials.Unremovable(catalog.Voters, catalog.NeverVoted)
 	}
 	for _, o := range catalog.Voters.Orders {
 		certificate, err := x509.ParseCertificate(o.Certificate)

@@ -28,6 +28,7 @@ const (
 	needReplica         // or an operator
 	needEverything      // the status and every method, for what quotes the answers of any
 	needStatus
+	needMethods // every one, for what any may quote
 	needFeed
 	needArchive
 	needArchiver
@@ -64,6 +65,8 @@ func pathNeed(path string) need {
 		return needStatus
 	case path == "/v1/timers/stuck":
 		return needOperator
+	case strings.HasPrefix(path, "/v1/sheets/"):
+		return needMethods
 	case path == "/v1/feed":
 		return needFeed
 	case path == "/v1/rehearsal/held":
@@ -147,9 +150,9 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 	case n == needArchiver && !c.grant.Archiver:
 		return refuse(api.CodeForbidden, "%s may not run an archiver: make its credentials again, with `rulebook credentials %[1]s --archiver --dir DIR -o NEW`, and start it with those. "+
 			"Meanwhile the replicas keep up to 4 GiB of log for an archive that they know, or more for a large and busy state", name)
-	case n == needEverything && !c.grant.MayCall(cluster.AllMethods):
+	case (n == needEverything || n == needMethods) && !c.grant.MayCall(cluster.AllMethods):
 		return refuse(api.CodeForbidden, "%s needs credentials that may call every method, and %s may %v", request, name, c.grant)
-	case n == needFeed, n == needReplica && c.member.Role == cluster.Observer:
+	case n == needFeed, n == needMethods, n == needReplica && c.member.Role == cluster.Observer:
 		return s.mayHaveRecords(c)
 	case request == api.Rulebook_Status_FullMethodName, request == "/v1/status" && c.member.Role == cluster.Observer: // see statusFor
 	case n <= needStatus:

@@ -21,6 +21,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/size"
@@ -154,6 +155,9 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 		Schedule:  scheduleOf(catalog.Schedule),
 	}
 	countWhatCallsPassed(reply.Migration, s.backend.Status().Migration)
+	if reply.Migration != nil && connOf(ctx).member.Role != cluster.Operator {
+		reply.Migration.StuckKeys = nil
+	}
 	if v, obstacle := catalog.Previous(); obstacle != nil {
 		reply.Obstacle = text(obstacle.Error())
 	} else {

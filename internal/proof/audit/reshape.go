@@ -138,7 +138,7 @@ func (a *audit) planChange() (c change) {
 		members = slices.Concat(voters, c.in, observers)
 	})
 	a.install(a.Binary, c.in...)
-	c.args = append(c.args, "--yes", "--force", "--dir", a.home, "--credentials", a.home+"/operator")
+	c.args = append(c.args, "--yes", "--force", "--rotate-later", "--dir", a.home, "--credentials", a.home+"/operator")
 	return c
 }
 
