@@ -14,6 +14,9 @@ import (
 // mostProbes may go unanswered, at silentAfter each, before a second connection counts as dead.
 const mostProbes = 4
 
+// Probes queue behind an upload, so each probeBytes of that earn one more. A replica answers within mostUnanswered bytes.
+const probeBytes, mostUnanswered = 4 << 10, 128 << 10
+
 // probeMethod is answered or refused at once, whatever the replica's state.
 const probeMethod = "/grpc.health.v1.Health/Check"
 
@@ -32,12 +35,23 @@ type second struct {
 type watched struct {
 	net.Conn
 	heard atomic.Bool
+	sent  atomic.Int64 // bytes, since it was last idle
 }
 
 func (w *watched) Read(b []byte) (int, error) {
 	n, err := w.Conn.Read(b)
 	w.heard.Store(true)
 	return n, err
+}
+
+func (w *watched) Write(b []byte) (int, error) {
+	w.sent.Add(int64(len(b)))
+	return w.Conn.Write(b)
+}
+
+// patience returns how many probes may go unanswered.
+func (w *watched) patience() int {
+	return mostProbes + int(min(w.sent.Load(), mostUnanswered)/probeBytes)
 }
 
 // watching has gRPC dial a link's second connection so that checkSecond can see it.
@@ -66,10 +80,13 @@ func (l *link) checkSecond(now time.Time) {
 		suspect = l.heardAt.After(s.checkedAt)
 	}
 	s.checkedAt, s.abandoned = now, false
+	if !suspect && s.probes == 0 {
+		socket.sent.Store(0)
+	}
 	switch {
 	case socket.heard.Swap(false) || !suspect:
 		s.probes = 0
-	case s.probes == mostProbes:
+	case s.probes >= socket.patience():
 		s.probes = 0
 		socket.Close()
 	default:
