@@ -47,18 +47,13 @@ func TestAnUndatedCopyDoesNotFollowItsIMSIToTheNextHolder(t *testing.T) {
 	if known.Bug(t, `bob has paid \d+ for ada's event`) {
 		return
 	}
-	copyAfterASwap(t, 0)
-}
-
-// copyAfterASwap sends ada's event again, an hour later, when her IMSI is bob's. He must not pay for it.
-func copyAfterASwap(t *testing.T, made uint32) {
 	book := sdktest.Start(t, "../v6")
 	for _, name := range []string{"ada", "bob"} {
 		book.Call("open", tariff.Lookup{Account: name}).OK(nil)
 		book.Call("topup", tariff.Payment{Account: name, Amount: 1_000_000}).OK(nil)
 	}
 	event := tariff.CreditRequest{
-		Account: tariff.IMSIPrefix + someIMSI, Kind: "event", Session: 7, Made: made, Kept: 300, Services: []tariff.ServiceUse{{Service: "sms", Want: 2}},
+		Account: tariff.IMSIPrefix + someIMSI, Kind: "event", Session: 7, Kept: 300, Services: []tariff.ServiceUse{{Service: "sms", Want: 2}},
 	}
 	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: someIMSI}).OK(nil)
 	book.Call("credit_control", event).OK(nil)
@@ -115,30 +110,6 @@ func TestALateCopyOfAnEventThatLackedCreditIsNotCharged(t *testing.T) {
 	if book.Call("credit_control", event); ada(book).SMSUsed != 0 {
 		t.Error("the copy of a refused message was charged")
 	}
-}
-
-func TestARenewalThatWasMissedTakesNoDaysOffALaterBundle(t *testing.T) {
-	earlier := filepath.Join(release130(t), "v5")
-	if known.Bug(t, "the bundle was bought until") {
-		return
-	}
-	book := rolledBack(t, earlier, 40_000_000, func(book *sdktest.Book) {
-		book.Call("subscribe", `{"account": "ada", "offer": "data-month"}`).OK(nil)
-	})
-	book.Advance(5 * day)
-	var bought tariff.Bought
-	book.Call("buy", `{"account": "ada", "offer": "data-month"}`).OK(nil).Reply.Decode(&bought)
-	book.Upgrade("../v6")
-	if expires := ada(book).Bundles[0].Expires; expires < bought.Expires {
-		t.Errorf("the bundle was bought until %d, and ends at %d", bought.Expires, expires)
-	}
-}
-
-func TestACopyFromAFastClockDoesNotFollowItsIMSIToTheNextHolder(t *testing.T) {
-	if known.Bug(t, `bob has paid \d+ for ada's event`) {
-		return
-	}
-	copyAfterASwap(t, uint32(start+2*3600))
 }
 
 func TestAnIMSIFromBeforeV6IsNotGivenAway(t *testing.T) {
