@@ -241,8 +241,8 @@ func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64) {
 	}
 	m.methods = methodCounts{}
 	u.setVersions(versions, append(slices.Clip(u.modules), mod))
-	if s := m.upgrades.schedule; m.comesOnTime(&next) {
-		u.enroll(s.At)
+	if m.comesOnTime(&next) {
+		u.enroll(m.upgrades.schedule.At)
 	} else {
 		u.enroll(m.time + 1) // calls may have run the timers that are due by now
 	}

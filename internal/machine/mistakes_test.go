@@ -13,7 +13,7 @@ type mistake struct{ name, file, old, new string }
 var mistakes = []mistake{
 	{"the active version", "settle.go", "u.timerCode(t.ID, at.version, oldLayout)", "max(at.version, until.version, u.timerCode(t.ID, 0, oldLayout))"},
 	{"the firing time", "places.go", "next, first, found = t, at, true", "next, first, found = t, at, true\nnext.Due = max(t.Due, min(until.time, t.Due+5e9))"},
-	{"the time of activation", "activate.go", "u.enroll(s.At)", "u.enroll(m.time)"},
+	{"the time of activation", "activate.go", "u.enroll(m.upgrades.schedule.At)", "u.enroll(m.time)"},
 	{"a version before the timers of its time", "activate.go", "u.enroll(m.time + 1)", "u.enroll(m.time)"},
 	{"a conversion before earlier timers", "places.go", "instant{g.began - 1, math.MaxInt64}", "instant{0, math.MaxInt64}"},
 	{"a job before the timers of its time", "places.go", "u.place(g.began, g.StartedAt)", "u.place(g.began, g.StartedAt-1)"},

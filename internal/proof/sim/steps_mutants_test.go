@@ -13,7 +13,7 @@ const (
 var stepMutants = []mutant{
 	{"timer-runs-early", anySteps, []edit{{placesFile, "instant{uint32(len(u.versions)), time}", "instant{uint32(len(u.versions)), time + 1e7}"}}},
 	{"timer-under-the-active-version", anySteps, []edit{{registryFile, "if r.starts[n-1] > due {", "if false {"}}},
-	{"schedule-owns-from-its-activation", anySteps, []edit{{"machine/activate.go", "u.enroll(s.At)", "u.enroll(m.time + 1)"}}},
+	{"schedule-owns-from-its-activation", anySteps, []edit{{"machine/activate.go", "u.enroll(m.upgrades.schedule.At)", "u.enroll(m.time + 1)"}}},
 	{"retry-sets-a-timer-for-an-old-version", anySteps, []edit{{"machine/host.go", "t.After = h.place - 1", ""}}},
 	{"failed-timer-is-dropped", anySteps, []edit{{settleFile, "entry.Timer{ID: t.ID, Due: t.Due, After: place, Failed: true}", "entry.Timer{ID: t.ID}"}}},
 	{"failed-step-keeps-its-writes", anySteps, []edit{{settleFile, "ran.Reason = []byte(result.Reason)", "ran.Reason = []byte(result.Reason)\ne.Set(&s.step.copy.Entry)"}}},
