@@ -65,7 +65,7 @@ func Rotate(dir string, step Step) ([]Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := widen(dir, holders); err != nil {
+	if err := checkGrants(dir, holders); err != nil {
 		return nil, err
 	}
 	folder := filepath.Join(dir, AuthorityFolder)

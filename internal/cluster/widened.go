@@ -26,9 +26,9 @@ func NoteGrant(dir, name string, grant Grant) error {
 	return durable.OS.WriteFile(grantFile(dir, name), text, 0o600)
 }
 
-// widen gives each caller its latest grant, if that allows more, and no other folder here has it.
-func widen(dir string, holders []holder) error {
-	for i, h := range holders {
+// checkGrants refuses if a caller's latest grant allows more than any folder here. Only the operator knows whether that one is meant to end.
+func checkGrants(dir string, holders []holder) error {
+	for _, h := range holders {
 		text, err := os.ReadFile(grantFile(dir, h.Name))
 		if h.Role != Caller || errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -41,7 +41,8 @@ func widen(dir string, holders []holder) error {
 		}
 		hasIt := func(other holder) bool { return other.Member == h.Member && other.grant.covers(latest) }
 		if latest.covers(h.grant) && !slices.ContainsFunc(holders, hasIt) {
-			holders[i].grant = latest
+			return fmt.Errorf("nothing was changed, since %s was last issued credentials that allow more than those in %s. "+
+				"To keep that permission, put their folder in its place. To end it, delete %s", h.Name, h.folder, grantFile(dir, h.Name))
 		}
 	}
 	return nil
