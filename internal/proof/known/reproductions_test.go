@@ -49,7 +49,7 @@ func TestReproductions(t *testing.T) {
 	}
 }
 
-// build returns a folder with the programs, and with the rules as NAME.wasm.
+// build returns a folder with the program, and with the rules as NAME.wasm.
 func build(t *testing.T) string {
 	built := t.TempDir()
 	run := func(program string, args ...string) {
@@ -57,8 +57,8 @@ func build(t *testing.T) string {
 			t.Fatalf("%s %v: %v\n%s", program, args, err, output)
 		}
 	}
-	run("go", append([]string{"build", "-o", built, root + "cmd/rulebook"}, glob(t, "testdata/programs/*")...)...)
-	for _, rules := range append(glob(t, root+"examples/lanterna/v[12]"), glob(t, "testdata/rules/*")...) {
+	run("go", "build", "-o", built, root+"cmd/rulebook")
+	for _, rules := range glob(t, "testdata/rules/*") {
 		run(filepath.Join(built, "rulebook"), "build", rules, "-o", filepath.Join(built, filepath.Base(rules)+".wasm"))
 	}
 	return built

@@ -5,14 +5,13 @@ import http.client
 import json
 import os
 import shutil
-import signal
 import ssl
 import subprocess
 import threading
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
@@ -30,7 +29,7 @@ def main(check: Callable[[], str | None]) -> NoReturn:
     """Runs a check that returns what is wrong. It exits with 1 if anything is, 0 if not, and 2 if it could not tell."""
     code = 2
     try:
-        assert os.getpid() == 1, "this changes mounts and the firewall, so run it through TestReproductions"
+        assert os.getpid() == 1, "this changes mounts, so run it through TestReproductions"
         run("ip", "link", "set", "lo", "up")
         mount(Path("/dev/shm"), 1 << 10)
         mount(WORK, 64 << 10)
@@ -71,28 +70,23 @@ def noise(size: int) -> str:
     return base64.b64encode(os.urandom(size * 3 // 4)).decode()
 
 
-def drop(packets: Iterable[str], hook: str = "output") -> None:
-    rules = "".join(f"{match} drop\n" for match in packets)
-    run("nft", "-f", "-", feed=f"table inet cut {{ chain {hook} {{ type filter hook {hook} priority 0;\n{rules}}}\n}}\n")
-
-
 class Cluster:
     """Voters with mutual TLS. A name's first letter is its site, and disks gives some a small volume, in MiB."""
 
-    def __init__(self, names: Sequence[str] = THREE, rules: str = "notes", disks: Mapping[str, int] = {}, domain: str = "") -> None:
-        self.names, self.domain, self.dir = names, domain, WORK / "prod"
+    def __init__(self, names: Sequence[str] = THREE, disks: Mapping[str, int] = {}) -> None:
+        self.names, self.dir = names, WORK / "prod"
         self.ports: dict[str, int] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.connections: dict[tuple[int, str, str], http.client.HTTPSConnection] = {}
         os.environ["RULEBOOK_CREDENTIALS"] = str(self.dir / "operator")
-        self.must("init", "--dir", self.dir, "--rules", BUILT / f"{rules}.wasm", *[f"--replica={self.spec(n)}" for n in names])
+        self.must("init", "--dir", self.dir, "--rules", BUILT / "notes.wasm", *[f"--replica={self.spec(n)}" for n in names])
         for name, mib in disks.items():
             self.volume(name).mkdir()
             mount(self.volume(name), mib)
 
     def address(self, name: str) -> str:
         port = self.ports.setdefault(name, 7100 + len(self.ports))
-        return f"{name}.{self.domain}:{port}" if self.domain else f"127.0.0.1:{port}"
+        return f"127.0.0.1:{port}"
 
     def spec(self, name: str) -> str:
         return f"{name}@{name[0].upper()}={self.address(name)}:{self.ports[name] + 100}"
@@ -118,15 +112,13 @@ class Cluster:
         assert code == 0, f"rulebook {words}: {said}"
         return said
 
-    def start(self, *names: str, log: int | None = None) -> None:
-        """Each runs in the group that has its port's number, by which the firewall knows its packets."""
+    def start(self, *names: str) -> None:
         for name in names:
-            port = self.ports[name]
             if (first := self.dir / name / "data").exists():
                 shutil.move(first, self.volume(name) / "data")
-            flags = [f"--dir={self.dir / name}", f"--data={self.volume(name)}/data", f"--monitor=127.0.0.1:{port + 200}", "--feed-mib=16"]
+            flags = [f"--dir={self.dir / name}", f"--data={self.volume(name)}/data", "--feed-mib=16"]
             with open(WORK / f"{name}.log", "a") as file:
-                self.processes[name] = subprocess.Popen([RULEBOOK, "serve", *flags], stdout=file, stderr=log or file, group=port)
+                self.processes[name] = subprocess.Popen([RULEBOOK, "serve", *flags], stdout=file, stderr=file)
 
     def up(self) -> "Cluster":
         self.start(*[n for n in self.names if n not in self.running()])
@@ -135,57 +127,6 @@ class Cluster:
 
     def running(self) -> list[str]:
         return [name for name, process in self.processes.items() if process.poll() is None]
-
-    def stop(self, *names: str, how: signal.Signals = signal.SIGTERM) -> None:
-        for name in names:
-            self.processes[name].send_signal(how)
-        for name in names:
-            self.processes[name].wait()
-
-    def kill(self, *names: str) -> None:
-        self.stop(*names, how=signal.SIGKILL)
-
-    def forget_witnesses(self, *names: str) -> None:
-        for name in names:
-            [witness] = Path("/dev/shm").glob(f"rulebook-*/*-{name}")
-            witness.unlink()
-
-    def wipe(self, *names: str) -> None:
-        for name in names:
-            shutil.rmtree(self.volume(name) / "data")
-
-    def fill(self, name: str, leave_mib: int) -> None:
-        """Another program takes nearly all of a voter's volume."""
-        if (size := shutil.disk_usage(self.volume(name)).free - (leave_mib << 20)) > 0:
-            run("fallocate", "-l", str(size), self.volume(name) / f"other-{leave_mib}")
-
-    def fill_all(self) -> None:
-        """Other programs take every voter's volume bit by bit, until calls get disk_full."""
-
-        def full() -> bool:
-            return self.call(self.names[0], "get", account="ada") == "disk_full"
-
-        for mib in 40, 30, 24, 20, 16, 12, 10, 8, 6, 4:
-            for name in self.names:
-                self.fill(name, leave_mib=mib)
-            if until(1.5, full):
-                break
-        need("disk_full", full)
-
-    def hang_disk(self, name: str) -> None:
-        pid, syncs = self.processes[name].pid, "fsync,fdatasync"
-        subprocess.Popen(["strace", "-fqq", "-o/dev/null", f"-p{pid}", f"-etrace={syncs}", f"-einject={syncs}:delay_enter=600s"])
-        need("strace", lambda: "TracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_text())
-
-    def cut(self, these: Sequence[str], those: Sequence[str]) -> None:
-        """Drops all packets between two sets of voters. Callers still reach both."""
-        drop(
-            f"meta skgid {self.ports[sender]} tcp {end} {{ {self.ports[other]}, {self.ports[other] + 100} }}"
-            for this in these
-            for that in those
-            for sender, other in ((this, that), (that, this))
-            for end in ("sport", "dport")
-        )
 
     def request(self, name: str, path: str, body: Json | None = None, who: str = "operator", key: str = "") -> Json:
         """Sends it once, on a connection that this thread keeps."""
@@ -214,11 +155,6 @@ class Cluster:
     def pays(self, *names: str) -> bool:
         return all(self.call(name, "add", account="ada", amount=1) == "ok" for name in names)
 
-    def keep_paying(self, name: str, seconds: int) -> None:
-        for _ in range(seconds):
-            time.sleep(1)
-            need("a payment", lambda: self.pays(name))
-
     def probe(self, seconds: float) -> Counter[str]:
         """Counts what becomes of reads and small writes of an existing record, at every voter that runs."""
         results: Counter[str] = Counter()
@@ -234,16 +170,6 @@ class Cluster:
 
     def knows(self, name: str, member: str) -> bool:
         return any(m["name"] == member for m in self.status(name)["voters"]["members"])
-
-    def leader_first(self) -> list[str]:
-        leader = need("a leader", lambda: next((n for n in self.running() if self.status(n).get("role") == "leader"), None))
-        return [leader, *[n for n in self.names if n != leader]]
-
-    def metric(self, name: str, metric: str) -> float:
-        monitor = http.client.HTTPConnection("127.0.0.1", self.ports[name] + 200, timeout=30)
-        monitor.request("GET", "/metrics")
-        lines = monitor.getresponse().read().decode().splitlines()
-        return next(float(line.split()[-1]) for line in lines if line.startswith(metric + " "))
 
 
 def load(count: int, call: Callable[[int], str], callers: int = 2, patience: float = 15) -> int:
