@@ -868,7 +868,9 @@ type PositionReply struct {
 	// Those that were refused as skipped. They also count in failed, for older clients.
 	Skipped uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// The places among the request's others, from 0, of those that have begun.
-	Begun         []uint32 `protobuf:"varint,7,rep,packed,name=begun,proto3" json:"begun,omitempty"`
+	Begun []uint32 `protobuf:"varint,7,rep,packed,name=begun,proto3" json:"begun,omitempty"`
+	// The cluster's format level. Releases before 1.4.0 leave it out.
+	Level         uint32 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +952,13 @@ func (x *PositionReply) GetBegun() []uint32 {
 		return x.Begun
 	}
 	return nil
+}
+
+func (x *PositionReply) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 type PingRequest struct {
@@ -5893,7 +5902,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x0fPositionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\fR\x06others\x12\x14\n" +
-	"\x05claim\x18\x03 \x01(\x06R\x05claim\"\xd2\x01\n" +
+	"\x05claim\x18\x03 \x01(\x06R\x05claim\"\xe8\x01\n" +
 	"\rPositionReply\x12\x10\n" +
 	"\x03ran\x18\x01 \x01(\x04R\x03ran\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\x04R\bdeclined\x12\x16\n" +
@@ -5902,7 +5911,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"kept_until\x18\x04 \x01(\x10R\tkeptUntil\x12,\n" +
 	"\x12max_argument_bytes\x18\x05 \x01(\rR\x10maxArgumentBytes\x12\x18\n" +
 	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x14\n" +
-	"\x05begun\x18\a \x03(\rR\x05begun\"\r\n" +
+	"\x05begun\x18\a \x03(\rR\x05begun\x12\x14\n" +
+	"\x05level\x18\b \x01(\rR\x05level\"\r\n" +
 	"\vPingRequest\"O\n" +
 	"\tPingReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +

@@ -17,13 +17,15 @@ type Position struct {
 	KeptUntil time.Time
 	// MaxArgumentBytes is the most that a call's encoded arguments may take, or 0 if the replica does not say.
 	MaxArgumentBytes int
+	// Level is the cluster's format level, or 0 if the replica does not say.
+	Level int
 }
 
 // Position is linearizable. Nothing has run in a sequence that these credentials have not begun.
 func (c *Client) Position(ctx context.Context, sequence ID) (at Position, err error) {
 	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
 		reply, err := rpc.Position(ctx, &api.PositionRequest{Id: sequence[:]})
-		at = Position{reply.GetRan(), reply.GetDeclined(), reply.GetFailed() - reply.GetSkipped(), reply.GetSkipped(), api.Time(reply.GetKeptUntil()), int(reply.GetMaxArgumentBytes())}
+		at = Position{reply.GetRan(), reply.GetDeclined(), reply.GetFailed() - reply.GetSkipped(), reply.GetSkipped(), api.Time(reply.GetKeptUntil()), int(reply.GetMaxArgumentBytes()), int(reply.GetLevel())}
 		return err
 	})
 	return at, err

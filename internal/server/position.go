@@ -20,7 +20,7 @@ func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*
 	at, err := machine.ParsePosition(receipt.Reply)
 	reply := &api.PositionReply{Ran: at.Ran, Declined: at.Declined, Failed: at.Failed + at.Skipped, Skipped: at.Skipped, KeptUntil: receipt.KeptUntil}
 	if catalog := s.backend.Catalog(); catalog != nil {
-		reply.MaxArgumentBytes = uint32(catalog.Limits.ArgsBytes)
+		reply.MaxArgumentBytes, reply.Level = uint32(catalog.Limits.ArgsBytes), uint32(catalog.Level)
 	}
 	if len(request.Others) > 0 {
 		if reply.Begun, refusal = s.begun(ctx, ping.By, request.Others); refusal != nil {

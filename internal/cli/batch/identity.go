@@ -13,6 +13,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -77,7 +78,8 @@ func (r *Run) locate(ctx context.Context, rules *client.Description) (at client.
 	if at, err = r.Cluster.Position(ctx, r.id); err != nil || at.Ran > 0 {
 		return at, err
 	}
-	if at, err = r.Cluster.Position(ctx, r.TextID); at.Ran > 0 {
+	// Until the raise, release 1.3.0 may repeat the file, and it knows only that id.
+	if at, err = r.Cluster.Position(ctx, r.TextID); at.Ran > 0 || !release.Claims.At(at.Level) {
 		r.id = r.TextID
 	}
 	return at, err
@@ -126,10 +128,10 @@ func (r *Run) admit(ctx context.Context, at client.Position, rules *client.Descr
 			return err
 		}
 	}
-	if r.key == "" || at.Ran >= r.Calls {
+	if r.key == "" || r.Calls == 0 {
 		return nil
 	}
-	// One that has begun goes on in any case. It only prolongs its claim.
+	// One that has begun goes on in any case. It prolongs its claim, or makes one if it began before the raise.
 	if err := r.claimKey(ctx); at.Ran == 0 {
 		return err
 	}
