@@ -11,13 +11,20 @@ import (
 
 // These checks refuse rows that are well formed, but that the rest of their file shows to be meant otherwise.
 
-// checkTitle refuses a first row that would do as the header, unless the header is spelled just as CSV writes it.
+// checkTitle refuses an early row that would do as the header, unless the header is spelled just as CSV writes it.
 func (h *header) checkTitle(lines []line, row *schema.Type) error {
 	written := append([]string{plainHeading(h.headings[h.key])}, fieldNames(row)...)
-	if len(lines) == 0 || len(row.Fields) == 0 || !h.fieldsAreNamedIn(lines[0].cells) || slices.Equal(h.headings, written) {
+	if len(lines) == 0 || len(row.Fields) == 0 || slices.Equal(h.headings, written) {
 		return nil
 	}
-	return fmt.Errorf("row %d: it names the columns, as the row above it does; remove the one that is not the header", lines[0].number)
+	// A heading is no number or bool, so further down only a row of strings could pass for data.
+	allText := !slices.ContainsFunc(row.Fields, func(f schema.Field) bool { return f.Type.Kind != schema.String })
+	for i, l := range lines[:min(len(lines), headerWithin)] {
+		if i == 0 && h.fieldsAreNamedIn(l.cells) || allText && h.fieldsAreNamedIn(l.cells[h.key+1:]) {
+			return fmt.Errorf("row %d: it names the columns, as row %d does; remove the one that is not the header", l.number, h.at)
+		}
+	}
+	return nil
 }
 
 // checkSums refuses a row that sums up those above it: one among the last, or one among keys of digits.
@@ -72,7 +79,10 @@ func (h *header) checkCommas(lines []line, row *schema.Type) error {
 				split = append(split, l)
 			}
 		}
-		onlyZeros := !slices.ContainsFunc(split, func(l line) bool { return l.cells[column] != "0" })
+		onlyZeros := !slices.ContainsFunc(lines, func(l line) bool { return allDigits(cellAt(l.written, column+1)) && l.cells[column] != "0" })
+		if len(split) == len(lines) && row.Fields[slices.Index(h.columns, column)].Type.Kind != schema.Float64 {
+			onlyZeros = false // Neither the type nor another row suggests a fraction.
+		}
 		for _, l := range split {
 			if onlyZeros || len(l.written) > shortest {
 				return fmt.Errorf(`row %d: %s,%s may be one number; write "%[2]s,%[3]s" if it is, and %[2]s,"%[3]s" if it is two cells`, l.number, l.cells[column], l.cells[column+1])

@@ -17,6 +17,10 @@ func TestAFileIsReadAsItsAuthorMeant(t *testing.T) {
 		{"price int64", "prefix,price,id\n33,2,4\n44,0,5\n", "prefix,price\n33,2\n44,0\n"},
 		{"price int64,note string", "prefix,price,note\n44,0,\"5\"\n", "prefix,price,note\n44,0,'5\n"},
 		{"value int64", "name,value\nfee,1\nmax,2\nmin,3\n", "name,value\nfee,1\nmax,2\nmin,3\n"},
+		{"price float64", "prefix,price,band\n800,0,1\n44,0.5,2\n", "prefix,price\n44,0.5\n800,0\n"},
+		{"price int64", "prefix,price,country\n44800,0,44\n44808,0,44\n", "prefix,price\n44800,0\n44808,0\n"},
+		{"", "number\n0900\n*100#\n", "number\n'*100#\n'0900\n"},
+		{"", "number\n", "number\n"},
 		{"", "Barred number;why\n0900;fraud\n118\n", "barred_number\n'0900\n118\n"},
 	} {
 		s := read(t, c.file, fieldsIn(c.fields)...)
@@ -45,6 +49,9 @@ func TestARowThatIsMeantOtherwiseIsRefused(t *testing.T) {
 		{"price float64", prices + "Subtotal,12,\n44,1,\n", `row 3: "Subtotal" looks like a sum`},
 		{"price float64", prices + "44,0,5\n", "row 3: 0,5 may be one number"},
 		{"price float64,note string", prices + "34,2\n44,1,5\n", "row 4: 1,5 may be one number"},
+		{"zone string", "Sorted by,Zone,ascending\nDate,today,\ncountry,name,zone\nFR,France,europe\n", "row 3: it names the columns, as row 1"},
+		{"", "SPAMCO\n0900\n118\n", "row 1: neither it nor a row near it names the columns"},
+		{"", "No,Number\n1,0900\n", "row 1: neither it nor a row near it names the columns"},
 		{"", "0900\n118\n", "row 1: neither it nor a row near it names the columns"},
 		{"", "FR\nDE\n", "row 1: neither it nor a row near it names the columns"},
 	} {

@@ -16,6 +16,7 @@ import (
 type header struct {
 	grid     // which has read it
 	headings []string
+	at       int // its row's number
 	width    int
 	key      int   // the first column that has a heading
 	columns  []int // of each field
@@ -63,18 +64,24 @@ func findHeader(file string, row *schema.Type) (*header, error) {
 // nextAsHeader reads a row. The header goes on from there by itself.
 func nextAsHeader(g *grid) *header {
 	headings, _ := g.next() // A title may be malformed, and any row may be with the wrong separator.
-	return &header{grid: *g, headings: headings, width: len(g.written), key: slices.IndexFunc(headings, func(text string) bool { return text != "" })}
+	return &header{grid: *g, at: g.number, headings: headings, width: len(g.written), key: slices.IndexFunc(headings, func(text string) bool { return text != "" })}
 }
 
-var wordsForm, phoneForm = regexp.MustCompile(`^\pL[\pL _.-]*$`), regexp.MustCompile(`^\+?\d+$`)
+var numbersHeading = regexp.MustCompile(`(?i)^(\pL[\pL _.-]*[ _.-])?((number|phone|msisdn|imsi|code|id)s?|prefix(es)?)$`)
 
-// aboveNumbers finds the header of a list of numbers: a first row of words. In a list of words, nothing would tell that from a key.
+// aboveNumbers finds the header of a list of numbers: a first row that says so, above keys with no letter. Any other word may be a key.
 func aboveNumbers(file string) *header {
 	for _, g := range gridsOf(file) {
 		h := nextAsHeader(g)
-		if below, _ := g.next(); h.key >= 0 && wordsForm.MatchString(h.headings[h.key]) && phoneForm.MatchString(cellAt(below, h.key)) {
-			return h
+		if h.key < 0 || !numbersHeading.MatchString(h.headings[h.key]) {
+			continue
 		}
+		for below, err := g.next(); err == nil; below, err = g.next() {
+			if strings.ContainsFunc(cellAt(below, h.key), unicode.IsLetter) {
+				return nil
+			}
+		}
+		return h
 	}
 	return nil
 }
