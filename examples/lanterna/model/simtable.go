@@ -13,7 +13,9 @@ type sim struct {
 }
 
 // original reports whether the account was opened with it.
-func (s sim) original() bool { return s.since == 0 }
+func (s sim) original() bool { return s.since <= 0 }
+
+func (s sim) from() int64 { return max(s.since, -s.since) }
 
 // sims are shared by commands that run concurrently. No IMSI is in both byIMSI and seeded.
 type sims struct {
@@ -44,7 +46,7 @@ func (all *sims) put(imsi string, s sim, forget int64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.remove(imsi)
-	if n, numbered := number(s.account); numbered && s.original() && !s.retired {
+	if n, numbered := number(s.account); numbered && s.since == 0 && !s.retired {
 		all.seeded[imsiKey(imsi)] = n
 	} else {
 		all.byIMSI[imsi] = s
