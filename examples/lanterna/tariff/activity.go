@@ -34,8 +34,13 @@ func (o *office) expireAt(e sdk.Entry, at, turnover int64) {
 
 func (o *office) expire(e sdk.Entry) {
 	record, a := o.accountIn(e)
-	if last, _ := o.seen.Get(e); last.Turnover != a.turnover() { // It was used during a rollback to release 1.3.0's v5, which notes nothing.
-		o.expireAt(e, midnight(max(a.now, a.ToppedUpAt, int64(a.Dated))+year), a.turnover())
+	used := max(a.ToppedUpAt, int64(a.Dated))
+	switch last, noted := o.seen.Get(e); {
+	case noted && last.Turnover != a.turnover(): // It was used during a rollback to release 1.3.0's v5, which notes nothing.
+		o.expireAt(e, midnight(max(a.now, used)+year), a.turnover())
+		return
+	case !noted && midnight(used+year) > a.now: // That release's v6 set the timer, so only the record can tell of such use.
+		o.expireAt(e, midnight(used+year), a.turnover())
 		return
 	}
 	o.seen.Delete(e)

@@ -68,3 +68,32 @@ func TestAnotherRequestUnderAUsedNumberIsDeclined(t *testing.T) {
 	}
 	book.Call("credit_control", last).OK(credit(0, 994_000, tariff.Grant{}))
 }
+
+func TestACopyFromAFastClockReusesNoNumber(t *testing.T) {
+	book := withAda(t, "v1", 1_000_000)
+	book.Call("credit_control", madeNow(book, "initial", 7, 0)).OK(nil)
+	update := madeNow(book, "update", 7, 1, seconds(9, 0))
+	update.Made += 600
+	for range 3 {
+		book.Call("credit_control", update).OK(nil)
+		book.Advance(6 * time.Minute)
+	}
+	if got := ada(book).VoiceUsed; got != 9 {
+		t.Errorf("9 s were charged as %d", got)
+	}
+}
+
+func TestAFastEventStopsNoSessionUnderANewName(t *testing.T) {
+	book := withAda(t, "v1", 1_000_000)
+	event := madeNow(book, "event", 99, 0, seconds(0, 1))
+	event.Made += 3600
+	book.CallAs("network", "credit_control", event).OK(nil)
+	for session := range uint64(6) {
+		book.CallAs("network", "credit_control", madeNow(book, "initial", session, 0)).OK(nil)
+		book.CallAs("network", "credit_control", madeNow(book, "termination", session, 1)).OK(nil)
+	}
+	book.CallAs("network", "credit_control", madeNow(book, "initial", 7, 0)).OK(nil)
+	book.Advance(time.Second)
+	book.CallAs("network-2", "credit_control", madeNow(book, "update", 7, 1, seconds(60, 0))).OK(nil)
+	book.CallAs("network-2", "credit_control", madeNow(book, "initial", 8, 0)).OK(nil)
+}

@@ -6,7 +6,7 @@ import "example.com/rulebook/sdk"
 type memo struct {
 	ID        uint64 // memoID
 	Handover  uint32 `json:"latest"`  // no request that ran under another caller's name has a later date
-	Caller    uint64 `json:"missing"` // the mark of the last one
+	Caller    uint64 `json:"missing"` // the mark of the last one, and above its markBits the lead
 	Spare     int64  // octets that are paid for and not used, beside those of the grants
 	Dated     int64  `json:"heard"` // the account's, when these rules last ran a request
 	Closed    bool   // unused
@@ -15,6 +15,21 @@ type memo struct {
 
 // memoID is arbitrary, so that after a rollback the rules of release 1.2.0 take a memo for no real session.
 const memoID = 0x9E3779B97F4A7C15
+
+const (
+	markBits = 33
+	markMask = 1<<markBits - 1
+)
+
+// lead is the most seconds by which the date of a session's request has been ahead when it ran.
+func (m *memo) lead() int64 { return int64(m.Caller >> markBits) }
+
+func (a *account) noteLead(r *CreditRequest) {
+	if lead := min(int64(r.Made)-a.now, 1<<(64-markBits)-1); lead > 0 {
+		m := a.memo()
+		m.Caller = max(m.Caller, uint64(lead)<<markBits|m.Caller&markMask)
+	}
+}
 
 // memo returns the account's own, after making it if need be.
 func (a *account) memo() *memo {
@@ -40,8 +55,8 @@ func (a *account) noteCaller(name string) {
 	if m.Dated != int64(a.Dated) { // An earlier release has run requests, and kept no note of what it forgot.
 		m.Forgotten = a.Dated
 	}
-	if m.Caller != 0 && m.Caller != mark {
+	if m.Caller != 0 && m.Caller&markMask != mark {
 		m.Handover = a.Dated
 	}
-	m.Caller = mark
+	m.Caller = m.Caller&^markMask | mark
 }

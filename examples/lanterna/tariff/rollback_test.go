@@ -106,3 +106,16 @@ func TestAMissedRenewalShortensNoBundle(t *testing.T) {
 	book.Upgrade("../v6")
 	same(t, "bundles", ada(book).Bundles, tariff.Bundle{Offer: 30, Units: 8_000_000, Expires: bought.Expires})
 }
+
+func TestANoticeOfRelease130OutlastsTheUpgrade(t *testing.T) {
+	book := sdktest.Start(t, filepath.Join(release130(t), "v5"))
+	book.Call("open", `{"account": "ada"}`).OK(nil)
+	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
+	book.Advance(400 * day)
+	book.Upgrade(filepath.Join(release130(t), "v6"))
+	giveTenDays(book)
+	book.Upgrade("../v6")
+	if book.Advance(11 * day); ada(book).Balance != 0 {
+		t.Error("her credit outlasts its notice")
+	}
+}

@@ -9,9 +9,13 @@ const retiredLasts = hour
 // A sim is the row under an IMSI.
 type sim struct {
 	Account string
-	Since   int64 // when it became that account's, or 0 if the account was opened with it
+	Since   int64 // when it became that account's, or 0 if the account was opened with it; negated if it then had to take it back
 	Retired bool
 }
+
+func (s *sim) isOriginal() bool { return s.Since <= 0 }
+
+func (s *sim) heldSince() int64 { return max(s.Since, -s.Since) }
 
 // The arguments and replies of swap_sim and lookup.
 type (
@@ -80,11 +84,14 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	case err == errUnknownIMSI:
 	case err != nil:
 		return Swapped{}, err
+	case s.Account == args.Account && args.IMSI == previous:
+		since = s.Since
 	case s.Account == args.Account:
-		since = max(s.Since, min(since, 1)) // One that comes back is no longer original, so that the one between stays old.
-	case args.IMSI != previous || s.Since == 0:
+		since = max(s.heldSince(), 1) // One that comes back is no longer original, so that the one between stays old.
+	case args.IMSI != previous || s.isOriginal():
 		return Swapped{}, errIMSITaken
 	default: // It was given away before its owner had registered it.
+		since = -a.now
 		if other, _ := tx.Get(s.Account); other.IMSI == args.IMSI {
 			other.IMSI = ""
 			tx.Put(s.Account, other)
@@ -145,7 +152,7 @@ func (o *office) resolve(view view, r *CreditRequest) error {
 	}
 	r.IMSI = r.Account[len(IMSIPrefix):]
 	s, err := o.findSIM(view, r.IMSI)
-	if err != nil || 0 < r.Made && int64(r.Made) < s.Since { // It may be an earlier holder's.
+	if err != nil || 0 < r.Made && int64(r.Made) < s.heldSince() { // It may be an earlier holder's.
 		return errUnknownAccount
 	}
 	r.Account = s.Account
@@ -161,5 +168,5 @@ func (o *office) isFromOldSIM(view view, r *CreditRequest, a *account) bool {
 		return used.Retired
 	}
 	present := o.simOf(view, r.Account, a.IMSI)
-	return !a.Pooled && present != nil && present.Since != 0
+	return !a.Pooled && present != nil && !present.isOriginal()
 }

@@ -130,3 +130,18 @@ func TestEverySIMThatIsSwappedOutIsRetired(t *testing.T) {
 	book.Advance(day)
 	book.Call("credit_control", fromSIM("1", someIMSI, "event", 0, seconds(0, 1))).Declined("unknown_account")
 }
+
+func TestWhoTakesAnIMSIBackPaysForNoEarlierUse(t *testing.T) {
+	book := sdktest.Start(t, "../v5")
+	book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
+	book.Upgrade("../v6")
+	imsi := statement(book, "1").IMSI
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).OK(nil)
+	report := fromSIM("", imsi, "termination", 1, seconds(60, 0))
+	report.Made = uint32(book.Now().Unix())
+	for range 2 {
+		book.Advance(time.Minute)
+		book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: imsi}).OK(nil)
+		book.Call("credit_control", report).Declined("unknown_account")
+	}
+}
