@@ -68,6 +68,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`rulebook call --key` ran twice if its replica stalled before the call began](call-waits-for-a-status-first.md)
 - [A caller could plant bytes that the next start took for damage, or replayed as the log](caller-forges-log-records.md)
 - [An ordinary caller could roll back sound rules, by the bulk of its arguments](caller-undoes-an-upgrade.md)
+- [A caller with every method could not download a sheet](caller-with-every-method-cannot-download-a-sheet.md)
 - [`ccr --want 010` charged for eight](ccr-reads-a-padded-amount-as-octal.md)
 - [A change of sheet freed faulty code from its probation](change-of-sheet-frees-faulty-code-from-probation.md)
 - [A change of voters waited for ever if the voter that it talked to could not reach the learner](change-waits-at-a-voter-that-misses-the-learner.md)
@@ -76,6 +77,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a clean stop, one flipped bit in the last write discarded the whole log](clean-stop-costs-the-whole-log.md)
 - [The Go client backed off from `catching_up`](client-backs-off-from-catching-up.md)
 - [A client that was given an observer by its address took that observer's list of voters](client-believes-an-observer.md)
+- [The Go client took a slow upload for a dead connection](client-closes-a-live-connection-during-a-slow-upload.md)
 - [The Go client kept the descriptions of a lost history's versions](client-keeps-lost-descriptions.md)
 - [Where observers outnumbered voters, the Go client never took a `not_relayed` call to a voter](client-never-takes-an-unlisted-call-to-a-voter.md)
 - [After an override, a client could follow a list of voters that the cluster had given up](client-takes-a-list-left-behind.md)
@@ -124,6 +126,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After an override, a halted replica gave new readers the lost writes](feed-serves-a-lost-history.md)
 - [One malformed call stopped the feed for good](feed-stopped-for-good-by-one-call.md)
 - [A fifth session of `usage` was granted the money that the first still held](fifth-usage-session-takes-the-firsts-money.md)
+- [Around the raise, a file of calls could still run twice](file-that-140-ran-pays-again-under-130.md)
 - [Readers were sent to the wrong index after an override](first-lost-command-is-not-the-fork.md)
 - [A flipped bit between two saves lost the later ones in silence, or cost the whole log](flipped-padding-loses-saves.md)
 - [On slow disks, a founder gave up the override that the cluster needed](founder-gives-up-on-a-slow-disk.md)
@@ -159,6 +162,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One halted replica's `gone` hid the others' `other_history`](halted-replica-lets-kafka-cross-an-override.md)
 - [A halted replica never learned of a revocation, and gave the revoked name all later data](halted-replica-never-learns-of-revocations.md)
 - [A hand-over let an override that had come to nothing rename the history](hand-over-lets-a-vain-era-spread.md)
+- [A list with no header lost its first key](headerless-list-loses-its-first-key.md)
 - [Naming an answer's history raced with a change to the list of voters](history-named-in-a-race.md)
 - [HTTP/1 requests with thousands of headers took ten times the memory budget](http1-headers-escape-the-budget.md)
 - [Over HTTP/2, the feed and the answers to calls overwrote each other](http2-feed-and-answers-share-a-buffer.md)
@@ -211,6 +215,8 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One message with the last term crashed the voters at every start](learners-last-term-crashes-voters-for-good.md)
 - [A learner's key could halt every voter with one byte](learners-level-byte-halts-every-voter.md)
 - [A learner's key could give a voter its term or its snapshot](learners-word-on-terms-and-snapshots.md)
+- [Randomness from a library got no warning](library-randomness-gets-no-warning.md)
+- [The limit on removals did not protect clusters of three or five](limit-on-removals-misses-small-clusters.md)
 - [One voter of an abandoned history stopped the serving cluster's newer voters](list-of-an-abandoned-history.md)
 - [In an existing data folder, every user of the machine could read the log](log-is-readable-by-all.md)
 - [A long report paid money for bundled grants](long-report-pays-money-for-bundled-grants.md)
@@ -234,6 +240,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A mistyped `--home-mcc` billed home as the world](mistyped-home-mcc-bills-home-as-the-world.md)
 - [Revoking a mistyped name succeeds](mistyped-name-is-revoked.md)
 - [Gateways of two releases billed a bundle in money](mixed-gateways-bill-a-bundle-in-money.md)
+- [A monitor could list the keys of stuck records](monitor-lists-the-keys-of-stuck-records.md)
 - [Moving the only voter stopped the archive, with no alarm](move-of-the-only-voter-strands-the-archiver.md)
 - [Giving up on the newcomer of a move removed the voter that it was to replace](move-removes-voter-after-giving-up.md)
 - [`voters move` said that nothing was changed, after it had made a step](move-says-that-nothing-was-changed.md)
@@ -242,6 +249,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A caller whose name was later given to a voter could never be revoked](name-that-can-never-be-revoked.md)
 - [A key that was reused for another command got the first one's answer, once in 2^32 times](narrow-fingerprint.md)
 - [A new disk kept no log for an archive whose archiver was down](new-disk-keeps-no-log-for-an-archive.md)
+- [One fast event locked an account out under a new caller's name](new-name-locks-out-an-account-that-saw-a-fast-clock.md)
 - [A log in a newer format of Pebble was discarded as damaged](newer-pebble-format-counts-as-damage.md)
 - [A change of voters was refused for one that had just ended](next-change-planned-from-a-stale-list.md)
 - [A version that made a method read-only was not rolled back](no-rollback-after-a-method-turns-read-only.md)
@@ -272,6 +280,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A voter that ran out of open files halted until it was restarted](out-of-open-files-halts-a-voter.md)
 - [Timers that stayed overdue through many upgrades made all calls wait for the compiler](overdue-timers-outlast-the-compiled-modules.md)
 - [A power cut during an override stopped the cluster, even when every voter returned on its true disk](override-cut-short.md)
+- [An override let a revoked caller back in](override-lets-a-revoked-caller-back-in.md)
 - [A report that 65 requests had overtaken got 2001, and was not charged](overtaken-report-gets-2001-uncharged.md)
 - [An archiver's own abandoned upload took the room of every later snapshot](own-abandoned-upload-blocks-every-snapshot.md)
 - [A name that exceeded its pace got no answer at all, even after it had stopped](pace-debt-locks-a-name-out.md)
@@ -373,6 +382,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The conversion of a repair that was rolled back went on rewriting records](rolled-back-repair-goes-on-converting.md)
 - [A repair that was rolled back still ran every step that had been due](rolled-back-repair-still-runs-its-steps.md)
 - [A rolling change of `--rating-group` dropped granted usage](rolling-change-of-rating-group-drops-granted-usage.md)
+- [A rotation took back a permission that was given later](rotation-takes-back-the-archivers-permission.md)
 - [A rotation took a voter for a learner, by a file that nothing brought up to date](rotation-trusts-a-stale-list.md)
 - [The S3 store trusted its library's defaults](s3-store-and-its-library.md)
 - [`salvage --archive` took an archiver's pruning for damage, and left out answered calls that the archive held](salvage-beside-a-pruning-archiver-drops-archived-calls.md)
@@ -410,6 +420,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [With slow disks the leader could never be removed, and that blocked every other change of voters](slow-disks-leader-cannot-leave.md)
 - [On a slow link, a reader of the feed dialled again and again, and fell behind](slow-feed-reader-falls-behind.md)
 - [Once four clocks had been ahead, no replica wrote a snapshot or trimmed its log](snapshots-stop-after-wrong-clocks.md)
+- [A sheet with a free row was refused for a decimal comma](sound-sheet-with-a-free-row-is-refused.md)
 - [After two voters of three had miscomputed, the sound one waited for a snapshot](sound-voter-waits-for-a-snapshot.md)
 - [The remains of a grant kept a service from the one that it shared](spent-grant-blocks-borrowing.md)
 - [A flipped bit in one replica's memory reached a look-up, and the feed](spoilt-memory-reaches-lookup-and-feed.md)
@@ -433,13 +444,16 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`swap_sim` gave away another subscriber's IMSI](swap-sim-takes-another-subscribers-imsi.md)
 - [A swapped SIM still spent if its number was sent too](swapped-sim-still-spends-if-the-number-is-sent-too.md)
 - [A sweep that short disks paused stayed paused once there was room](sweep-awaits-room-after-a-quota-returns.md)
+- [An account that took its IMSI back paid for another's call](taken-back-imsi-charges-its-owner-for-anothers-call.md)
 - [The test kit accepted an upgrade that the cluster refused](test-kit-accepts-an-upgrade-that-the-cluster-refuses.md)
 - [Some fault tests asked for less than is promised](tests-that-asked-too-little.md)
 - [The frozen leader of an abandoned history halted the majority, if it thawed after their power cut](thawed-leader-of-an-abandoned-history-halts-the-majority.md)
 - [A replica that had been frozen gave a revoked caller records as it thawed](thawed-replica-gives-records-to-revoked.md)
 - [A copy that was sent before `kept_until` ran again, if it reached the log after it](timely-resend-runs-twice.md)
 - [A timer could be set and cancelled under an empty or overlong key](timer-is-set-under-a-bad-key.md)
+- [A title of two rows was taken for the header](title-of-two-rows-is-still-taken-for-the-header.md)
 - [The totals passed a returning table that lost its money, and blocked the sound one](totals-pass-a-returning-table-that-loses-its-money.md)
+- [A copy from a fast clock was declined as another request](true-copy-from-a-fast-clock-is-called-number-reused.md)
 - [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](two-archivers-race-with-retention.md)
 - [Two different names in a JSON call reached the rules as one](two-names-in-json-become-one-account.md)
 - [An undated event is forgotten at once after events from a fast clock](undated-event-is-forgotten-at-once.md)
@@ -449,6 +463,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A segment that gave an I/O error stopped all later snapshots](unreadable-segment-stops-snapshots.md)
 - [A restore to an index gave a state that the cluster never had](until-index-is-never-checked.md)
 - [`upgrade` said that the rules were not changed, and then a stray copy changed them](upgrade-forgets-a-stray-copy.md)
+- [An upgrade put off every expiry by a year](upgrade-from-130s-v6-voids-every-notice.md)
 - [A `usage` whose id equalled that of a session's reservations removed one in the tariff, and all in the model](usage-id-equals-a-sessions.md)
 - [An override that had come to nothing changed the history's name when its founder returned](vain-override-changes-the-name.md)
 - [An archive's folder that went during a write was made again](vanishing-folder-is-made-again.md)
@@ -460,6 +475,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A caller's requests for vitals took memory far beyond the budget](vitals-escape-the-budget.md)
 - [Losing most volumes during `bootstrap` cost the cluster its credentials](volumes-lost-during-bootstrap.md)
 - [A vote that waited for a lease elected the candidate's next boot, and an answered command was lost](vote-for-an-earlier-boot.md)
+- [A voter could take a caller's name](voter-takes-a-callers-name.md)
 - [A change of voters could fail because its own first copy came first](voters-change-overtakes-itself.md)
 - [One flipped bit in `data/voters.json` spread to every replica](voters-file-bit-flip-spreads.md)
 - [`vouch` and `salvage` missed an observer that held answered writes](vouch-and-salvage-miss-the-observers.md)
