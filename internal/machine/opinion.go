@@ -46,10 +46,25 @@ func (m *Machine) secondOpinion(o *order) (outcomes.Opinion, error) {
 	return m.askReferees(o, func(outcome Outcome) bool { return outcome == OK })
 }
 
-// failedBefore reports whether the referees fail a call too, so that no rollback would cure it.
+// failedBefore reports whether a call's own input is to blame for its failure: proven rules fail it too, and still do if every row
+// is blank. A failure that needs what a row holds may be the new rules' doing, since they may have written that.
 func (m *Machine) failedBefore(o *order) (bool, error) {
-	opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed })
-	return opinion == outcomes.WouldNotAccept, err
+	referees := m.Catalog().Referees()
+	if len(referees) == 0 {
+		return false, nil
+	}
+	if oldest := referees[len(referees)-1]; m.Catalog().unproven(oldest) || oldest.Probation.Verdict == protocol.ProbationFailed {
+		return false, nil
+	}
+	tx := &m.workers[0].tx
+	defer func() { tx.blankRows = false }()
+	for _, tx.blankRows = range []bool{false, true} {
+		opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed })
+		if opinion != outcomes.WouldNotAccept || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // askReferees says whether any of them gives a call a better outcome. It runs in the call's turn,

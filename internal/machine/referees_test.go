@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/release"
 )
 
@@ -16,14 +17,15 @@ func TestAProbationBlamesTheVersionThatBroughtAFlaw(t *testing.T) {
 		steps []string // an upgrade, or 300 calls
 		want  string
 	}{
-		"an old flaw":                         {[]string{"dearer", crash}, "whole, dearer running"},
-		"an old flaw, after two upgrades":     {[]string{"dearer", "whole", crash}, "whole, dearer cut short, whole running"},
-		"a new flaw":                          {[]string{"fee unwatched", "dearer", crash}, "whole, fee, dearer failed, fee"},
-		"a new flaw, and then a new price":    {[]string{"fee unwatched", "whole", "dearer", crash}, "whole, fee, whole cut short, dearer failed, whole failed, fee"},
-		"new declines, and the same again":    {[]string{add, "dearer", "dearer", add}, "whole, dearer cut short, dearer failed, whole"},
-		"new declines, and then a new price":  {[]string{add, "dearer", "fee", add}, "whole, dearer cut short, fee failed, dearer failed, whole"},
-		"new declines after a sound version":  {[]string{add, "signed", "dearer", add}, "whole, signed cut short, dearer failed, signed running"},
-		"new declines in a layout, and again": {[]string{`set {"key": "c"}`, add, "fixed", add, "fixed repair", add}, "whole, fixed failed, fixed failed"},
+		"an old flaw":                              {[]string{"dearer", crash}, "whole, dearer running"},
+		"an old flaw, after two upgrades":          {[]string{"dearer", "whole", crash}, "whole, dearer cut short, whole running"},
+		"a new flaw":                               {[]string{"fee unwatched", "dearer", crash}, "whole, fee, dearer failed, fee"},
+		"a new flaw, and then a new price":         {[]string{"fee unwatched", "whole", "dearer", crash}, "whole, fee, whole cut short, dearer failed, whole failed, fee"},
+		"a flaw in a layout, and then a new price": {[]string{"tenths", "fixed", crash}, "whole, tenths cut short, fixed failed, tenths failed"},
+		"new declines, and the same again":         {[]string{add, "dearer", "dearer", add}, "whole, dearer cut short, dearer failed, whole"},
+		"new declines, and then a new price":       {[]string{add, "dearer", "fee", add}, "whole, dearer cut short, fee failed, dearer failed, whole"},
+		"new declines after a sound version":       {[]string{add, "signed", "dearer", add}, "whole, signed cut short, dearer failed, signed running"},
+		"new declines in a layout, and again":      {[]string{`set {"key": "c"}`, add, "fixed", add, "fixed repair", add}, "whole, fixed failed, fixed failed"},
 	} {
 		m := startAt(t, release.Highest)
 		for _, step := range c.steps {
@@ -49,6 +51,32 @@ func TestAProbationBlamesTheVersionThatBroughtAFlaw(t *testing.T) {
 		}
 		if got := strings.Join(trail, ", "); got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
+	wasm, err := build.Module(t.Context(), "testdata/spoiling")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		plan, parts int
+		version     uint32
+	}{"bad input": {1, 0, 2}, "a spoilt record": {2, 1, 3}} {
+		m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: wasm}, Options{})
+		defer m.Close()
+		chunks := chunksOf(append(wasm[:len(wasm):len(wasm)], 0, 2, 1, 'x')) // with an empty custom section
+		activate := Command{Kind: Activate, Module: chunks[0].Module, Replaces: 1, Probation: protocol.UsualTerms}
+		apply(t, m, append(chunks, Command{Kind: Ready, Module: activate.Module, Voter: 1}, activate)...)
+		apply(t, m, call(t, m, "choose", `{"key": "a", "plan": %d}`, c.plan))
+		for range 101 {
+			if r := receiptOf(t, m, call(t, m, "charge", `{"key": "a", "parts": %d}`, c.parts)); r.Outcome != Failed {
+				t.Fatalf("%s: got %+v", name, r)
+			}
+		}
+		if got := m.Catalog().Active().Number; got != c.version {
+			t.Errorf("after %s, version %d is active, want %d", name, got, c.version)
 		}
 	}
 }

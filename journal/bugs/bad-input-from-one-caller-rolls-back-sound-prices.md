@@ -10,4 +10,4 @@
 
 **Test.** `TestAProbationBlamesTheVersionThatBroughtAFlaw`.
 
-**Cost.** During a probation, a failed call runs two or three times. Rules that spoil a record so that the earlier ones panic on it too are no longer rolled back, which would not have cured it.
+**Cost.** During a probation, a failed call runs up to five times. [A later fix](rules-that-spoil-records-pass-their-probation.md) narrowed what is excused.
