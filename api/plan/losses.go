@@ -21,9 +21,11 @@ func (p *Plan) Guard(s Safeguards) {
 	if s.KeepIfRoom && r.RoomToKeep && !p.keeps() && (s.Scheduled || r.mayReplaceValues()) {
 		p.KeepOld, p.KeptByDefault = true, true
 	}
+	unseen := s.Scheduled || r.Sampled < r.Total || r.Uncounted > 0 // such records may have a value in any field
 	var lost []string
 	for _, f := range r.Fields {
-		if f.LosesValues() && !(p.keeps() && r.converts(f.Name)) && !slices.Contains(s.Discard, f.Name) {
+		loses := f.LosesValues() || f.Kind == Removed && unseen
+		if loses && !(p.keeps() && r.converts(f.Name)) && !slices.Contains(s.Discard, f.Name) {
 			lost = append(lost, f.Name)
 		}
 	}
@@ -34,8 +36,8 @@ func (p *Plan) Guard(s Safeguards) {
 	p.Outcome = p.outcome()
 }
 
-// keeps also holds for the repair of a migration that keeps the old rows.
-func (p *Plan) keeps() bool { return p.KeepOld || p.Records.KeptBytes > 0 }
+// keeps also holds for the repair of a migration that keeps the old rows, if it keeps them all.
+func (p *Plan) keeps() bool { return p.KeepOld || p.Records.KeptBytes > 0 && !p.Records.MayShed }
 
 // LosesValues reports whether some record has a value there before the conversion, and none after.
 func (f *Field) LosesValues() bool { return f.Emptied > 0 || f.Kind == Removed && f.Changed > 0 }

@@ -40,3 +40,33 @@ func TestARewriteKeepsWhatItDestroysOrHasItNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestARepairThatMayShedOldRowsMustNameWhatItEmpties(t *testing.T) {
+	for _, sheds := range []bool{false, true} {
+		p := Plan{Repair: true, Records: Records{KeptBytes: 1, MayShed: sheds, Fields: []Field{{Name: "plan", Kind: Kept, Changed: 2, Emptied: 2}}}}
+		if p.Guard(Safeguards{KeepIfRoom: true}); (p.Outcome == Blocked) != sheds {
+			t.Errorf("the plan is %v, and it may shed: %v", p.Outcome, sheds)
+		}
+	}
+}
+
+func TestARemovedFieldMustBeNamedIfSomeRecordsWereNotSeen(t *testing.T) {
+	for name, c := range map[string]struct {
+		records Records
+		said    Safeguards
+		blocked bool
+	}{
+		"all seen":            {},
+		"scheduled":           {said: Safeguards{Scheduled: true}, blocked: true},
+		"a sample":            {records: Records{Sampled: 1, Total: 2}, blocked: true},
+		"some not compared":   {records: Records{Uncounted: 1}, blocked: true},
+		"scheduled and named": {said: Safeguards{Scheduled: true, Discard: []string{"bonus"}}},
+		"scheduled and kept":  {records: Records{RoomToKeep: true}, said: Safeguards{Scheduled: true, KeepIfRoom: true}},
+	} {
+		p := Plan{Records: c.records}
+		p.Records.Fields = []Field{{Name: "bonus", Kind: Removed}}
+		if p.Guard(c.said); (p.Outcome == Blocked) != c.blocked {
+			t.Errorf("%s: the plan is %v", name, p.Outcome)
+		}
+	}
+}

@@ -107,6 +107,8 @@ type Records struct {
 	Quota            Quota   `json:"quota,omitzero"` // if they are converted
 	// KeptBytes is the part of Quota.After that the old rows take, if they are kept.
 	KeptBytes int64 `json:"kept_bytes,omitempty"`
+	// MayShed says that a repair meets entries which may be too large to keep their old rows.
+	MayShed bool `json:"may_shed,omitempty"`
 	// RoomToKeep says that the old rows could be kept, and would leave half of every limit free.
 	RoomToKeep bool `json:"room_to_keep,omitempty"`
 	// Tables are those whose layouts change. Release 1.3.0 does not list them.

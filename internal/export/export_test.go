@@ -119,3 +119,13 @@ func TestAnExportCountsTheRowsOfATableThatTheActiveRulesLack(t *testing.T) {
 		t.Errorf("the totals are %v, of\n%s", s.Totals, text)
 	}
 }
+
+func TestAnEarlierVersionsFailingTotalHidesNoOtherRow(t *testing.T) {
+	const wallet = "../../../internal/rehearsal/testdata/wallet/"
+	l := newLedger(t, wallet+"uncountable")
+	l.apply(machine.Command{Kind: machine.Call, Method: "fill", Args: []byte("\n\x03ann")})
+	l.activate(rules(t, wallet+"without"), 0)
+	if s, text := l.export(began); s.Totals["money"].Int64() != 100 || s.Uncounted != 0 {
+		t.Errorf("the totals are %v, without %d keys of\n%s", s.Totals, s.Uncounted, text)
+	}
+}

@@ -17,6 +17,7 @@ type Counter struct {
 
 	catalog *Catalog
 	loader  Loader
+	version uint32
 	sources [][]shareSource // by table
 	rules   []countingRules // by version
 }
@@ -39,7 +40,7 @@ type countingRules struct {
 
 // NewCounter returns one for entries as some version leaves them. It lasts until Close.
 func NewCounter(c *Catalog, loader Loader, version uint32, totals []string) *Counter {
-	n := &Counter{Shares: make([]int64, len(totals)), catalog: c, loader: loader, sources: make([][]shareSource, len(c.Tables)), rules: make([]countingRules, len(c.Versions))}
+	n := &Counter{Shares: make([]int64, len(totals)), catalog: c, loader: loader, version: version, sources: make([][]shareSource, len(c.Tables)), rules: make([]countingRules, len(c.Versions))}
 	for id, t := range c.Tables {
 		if !t.Kept {
 			n.sources[id] = n.findSources(t.Name, version, slices.Clone(totals))
@@ -83,13 +84,14 @@ func (n *Counter) findSources(table string, upTo uint32, wanted []string) (sourc
 func (n *Counter) Omit(table string) { n.sources[n.catalog.findTable(table)] = nil }
 
 // Count fills in Shares. They are zero unless the result is OK.
+// A row has no share if only an earlier version could give it, and that fails. Its flaw must not hide the rest of the entry for good.
 func (n *Counter) Count(e *entry.Entry) (sandbox.Result, error) {
 	clear(n.Shares)
 	var fuel int64
 	for _, row := range e.Rows {
 		for _, s := range n.sources[row.Table] {
 			result, err := n.add(s, row.Value)
-			if err != nil || result.Outcome != sandbox.OK {
+			if err != nil || result.Outcome != sandbox.OK && s.Number == n.version {
 				clear(n.Shares)
 				return result, err
 			}
@@ -108,10 +110,13 @@ func (n *Counter) add(s shareSource, row []byte) (sandbox.Result, error) {
 		s.shares[t.theirs] = n.Shares[t.ours]
 	}
 	result, err := s.instance.AddShares(s.shares, s.position, row)
+	if err != nil || result.Outcome != sandbox.OK {
+		return result, err
+	}
 	for _, t := range s.totals {
 		n.Shares[t.ours] = s.shares[t.theirs]
 	}
-	return result, err
+	return result, nil
 }
 
 func (n *Counter) start(r *countingRules) error {
