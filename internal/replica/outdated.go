@@ -35,6 +35,16 @@ func (r *Replica) awaitingRaise() *Unserved {
 	return r.unserved(protocol.Joining, what)
 }
 
+// awaitingOldSchedule refuses a call that could run the old version after the time of a schedule which waits behind a migration.
+// Only levels 1 and 2 accepted such a schedule. No call takes longer than protocol.Grace to reach the log.
+func (r *Replica) awaitingOldSchedule(command []byte) *Unserved {
+	c := r.Catalog()
+	if c == nil || !c.ScheduleAwaitsMigration() || machine.KindOf(command) != machine.Call || r.Now().Add(protocol.Grace).UnixNano() < c.Schedule.At {
+		return nil
+	}
+	return r.unserved(protocol.Joining, "takes no call, since "+scheduleAlarm(c))
+}
+
 // earlierReleases names the members in reach that may be serving at a lower level. A raise would halt them, or take away their way back.
 func (r *Replica) earlierReleases() (names []string) {
 	for member, p := range r.roster.Following() {

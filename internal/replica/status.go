@@ -192,7 +192,7 @@ func scheduleAlarm(c *machine.Catalog) string {
 		return fmt.Sprintf("the scheduled upgrade to %s will be refused, since version %d is no longer active. "+
 			"Run `rulebook cancel`, and schedule it again", words.Title(s.Name, s.Label), s.Replaces)
 	case c.ScheduleAwaitsMigration():
-		return fmt.Sprintf("the scheduled upgrade to %s waits, even past its time, until the running migration has ended. "+
+		return fmt.Sprintf("the scheduled upgrade to %s waits, even past its time, until the running migration has ended. Calls are refused from a minute before that time. "+
 			"Let that end, with `rulebook migration resume` if it is paused, or run `rulebook cancel`", words.Title(s.Name, s.Label))
 	case c.ScheduleAwaitsVotes():
 		return fmt.Sprintf("the scheduled upgrade to %s waits, even past its time, until a majority is ready for its module. Calls are then refused, though for only %v if those votes may never come. "+

@@ -6,8 +6,8 @@
 
 **Cause.** The raise waited so that no call could run the old version after the schedule's time.
 
-**Fix.** The cluster is raised at once. The schedule waits its turn, as the release that accepted it promised, and an alarm says so from the start. The exceptions that let `cancel`, `resume` and pings through below the served level are gone.
+**Fix.** The cluster is raised at once. The schedule waits its turn, as the release that accepted it promised, and an alarm says so from the start. Only calls are refused, and only from a minute before its time, so that none runs the old version late. The exceptions that let `cancel`, `resume` and pings through below the served level are gone.
 
 **Test.** `schedule-behind-a-migration.txtar`, and `TestAScheduleThatFellDueIsJudgedBeforeAnOutdatedClusterServes`.
 
-**Cost.** If the migration outlasts the schedule's time, calls run the old version until it ends, as they did under 1.1.0.
+**What is left.** If the migration outlasts the schedule's time, calls must either stop or run at the old prices. They stop, until it ends or the operator cancels.

@@ -149,8 +149,15 @@ func TestAScheduleThatFellDueIsJudgedBeforeAnOutdatedClusterServes(t *testing.T)
 			if s := r.Status(); s.State != status.Serving || r.Catalog().ScheduleAwaitsMigration() != test.waits {
 				t.Fatalf("%s: with the sweep paused, it is %s, with the alarms %q", name, s.State, s.Alarms)
 			}
+			if test.waits {
+				r.Submit(w.newCall("balance", args{}).Append(nil), func(receipt machine.Receipt, err error) {
+					if err == nil {
+						t.Errorf("%s: a call ran under version %d, after the set time", name, receipt.Version)
+					}
+				})
+				w.runFor(time.Second)
+			}
 			w.steer(machine.Resume)
-			w.runUntil(time.Minute, func() bool { return !r.Catalog().ScheduleAwaitsMigration() })
 			var first *machine.Receipt
 			for tries := 0; first == nil && tries < 10_000; tries++ {
 				mustRefuseWhileOutdated(w)
