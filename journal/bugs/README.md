@@ -338,6 +338,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A removed voter's key made itself a voter's again, or stopped every voter](removed-voters-key-returns.md)
 - [A renewal that fell due under v5 paid a later price](renewal-missed-under-v5-pays-a-later-price.md)
 - [A repair could not be rolled back by hand while its migration ran](repair-cannot-be-rolled-back.md)
+- [A repair emptied a field of large records for good, though nobody had named it](repair-destroys-a-field-of-large-records-unnamed.md)
 - [A repair put the conversion before overdue timers](repair-of-a-migration-drops-overdue-timers.md)
 - [A repair during a job swapped the job and a retried timer](repair-runs-a-job-and-a-timer-in-either-order.md)
 - [A repair lifted the pause of the sweep](repair-unpauses-the-sweep.md)
@@ -381,9 +382,11 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a rollback to v5, an active subscriber's credit expired](rollback-to-v5-lets-an-active-subscribers-credit-expire.md)
 - [The conversion of a repair that was rolled back went on rewriting records](rolled-back-repair-goes-on-converting.md)
 - [A repair that was rolled back still ran every step that had been due](rolled-back-repair-still-runs-its-steps.md)
+- [A total that panicked in a rolled-back version hid whole keys from every later total](rolled-back-total-that-panics-blinds-the-rehearsal.md)
 - [A rolling change of `--rating-group` dropped granted usage](rolling-change-of-rating-group-drops-granted-usage.md)
 - [A rotation took back a permission that was given later](rotation-takes-back-the-archivers-permission.md)
 - [A rotation took a voter for a learner, by a file that nothing brought up to date](rotation-trusts-a-stale-list.md)
+- [Rules that spoilt records, or followed an unproven layout, passed their probation with every call panicking](rules-that-spoil-records-pass-their-probation.md)
 - [The S3 store trusted its library's defaults](s3-store-and-its-library.md)
 - [`salvage --archive` took an archiver's pruning for damage, and left out answered calls that the archive held](salvage-beside-a-pruning-archiver-drops-archived-calls.md)
 - [A salvaged feed began after the archive had ended](salvage-feed-leaves-a-hole-after-the-archive.md)
@@ -401,6 +404,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Calls ran the old version after the time of a scheduled upgrade](schedule-waits-past-its-time.md)
 - [The time went back within a key, after a scheduled conversion](scheduled-conversion-sees-a-later-time-than-its-timers.md)
 - [A repair that was scheduled for a migration stopped a later job](scheduled-repair-takes-over-a-later-job.md)
+- [A scheduled rewrite removed a field that nobody had named](scheduled-rewrite-removes-a-field-unnamed.md)
 - [An idle archiver chained on to a segment that had been replaced](second-archiver-breaks-the-chain-after-a-rewrite.md)
 - [A call that began again was given its answers by position alone](second-attempt-of-a-call-is-replayed-by-position.md)
 - [A second caller pushed the disks' ceiling up, until every call got `disk_full`, and that did not end](second-caller-ratchets-the-disk-ceiling-until-disk-full.md)
