@@ -7,7 +7,8 @@ import (
 
 // Safeguards are what an operator has said about the values that a rewrite replaces.
 type Safeguards struct {
-	// KeepIfRoom turns on the plan's KeepOld if the rewrite may replace a value, and the old rows fit with ease.
+	// KeepIfRoom says that the operator has not chosen whether to keep the old rows. It turns on the plan's KeepOld if the rewrite may
+	// replace a value, and they fit with ease. A value that is changed and not kept then counts as lost, since it may be garbled.
 	KeepIfRoom bool
 	// Scheduled says that the rewrite will meet later records than the rehearsal did.
 	Scheduled bool
@@ -23,15 +24,20 @@ func (p *Plan) Guard(s Safeguards) {
 	}
 	unseen := s.Scheduled || r.Sampled < r.Total || r.Uncounted > 0 // such records may have a value in any field
 	var lost []string
+	var keepable bool
 	for _, f := range r.Fields {
-		loses := f.LosesValues() || f.Kind == Removed && unseen
+		loses := f.LosesValues() || f.Kind == Removed && unseen || s.KeepIfRoom && f.Alters() && !slices.Contains(r.OnlyFilled, f.Name)
 		if loses && !(p.keeps() && r.converts(f.Name)) && !slices.Contains(s.Discard, f.Name) {
-			lost = append(lost, f.Name)
+			lost, keepable = append(lost, f.Name), keepable || r.converts(f.Name)
 		}
 	}
 	if len(lost) > 0 {
-		p.block(FieldLost, "the conversion empties or removes %s, and no old row would keep those values. If they may go for good, pass --discard '%s'",
-			strings.Join(lost, ", "), strings.Join(lost, ","))
+		var advice string
+		if keepable {
+			advice = "To keep the old rows, pass --keep-old. "
+		}
+		p.block(FieldLost, "the conversion changes, empties or removes %s, and no old row would keep those values. %sIf the values may go for good, pass --discard '%s'",
+			strings.Join(lost, ", "), advice, strings.Join(lost, ","))
 	}
 	p.Outcome = p.outcome()
 }
@@ -42,9 +48,12 @@ func (p *Plan) keeps() bool { return p.KeepOld || p.Records.KeptBytes > 0 && !p.
 // LosesValues reports whether some record has a value there before the conversion, and none after.
 func (f *Field) LosesValues() bool { return f.Emptied > 0 || f.Kind == Removed && f.Changed > 0 }
 
+// Alters reports whether the conversion changes a field that the old layout has.
+func (f *Field) Alters() bool { return f.Kind != Added && f.Changed > 0 }
+
 // mayReplaceValues is false only if every record was tried, and kept all that it had.
 func (r *Records) mayReplaceValues() bool {
-	return r.Sampled < r.Total || r.Uncounted > 0 || r.MoreFields > 0 || slices.ContainsFunc(r.Fields, func(f Field) bool { return f.Kind != Added && f.Changed > 0 })
+	return r.Sampled < r.Total || r.Uncounted > 0 || r.MoreFields > 0 || slices.ContainsFunc(r.Fields, func(f Field) bool { return f.Alters() })
 }
 
 // converts reports whether a field is in a table whose layout changes. A conversion can write the others too, but their rows are not kept.

@@ -17,6 +17,11 @@ func TestARewriteKeepsWhatItDestroysOrHasItNamed(t *testing.T) {
 	}{
 		"emptied":                  {emptied("used"), true, usual, "kept"},
 		"garbled":                  {garbled, true, usual, "kept"},
+		"garbled, with no room":    {garbled, false, usual, "final field_lost"},
+		"garbled, and named":       {garbled, false, Safeguards{KeepIfRoom: true, Discard: []string{"region"}}, "final"},
+		"garbled, and not to keep": {garbled, false, Safeguards{}, "final"},
+		"garbled in another table": {Field{Name: "wallet/saved", Kind: Kept, Changed: 1}, true, usual, "kept field_lost"},
+		"filled, with no room":     {Field{Name: "blank", Kind: Kept, Changed: 1}, false, usual, "final"},
 		"only added":               {added, true, usual, "final"},
 		"only added, but later":    {added, true, Safeguards{KeepIfRoom: true, Scheduled: true}, "kept"},
 		"emptied, with no room":    {emptied("used"), false, usual, "final field_lost"},
@@ -30,6 +35,7 @@ func TestARewriteKeepsWhatItDestroysOrHasItNamed(t *testing.T) {
 		"a timer":                  {emptied("timer:renew"), true, usual, "kept field_lost"},
 	} {
 		p := Plan{Records: Records{Converts: true, Total: 9, Sampled: 9, Tables: []string{"record", "sim"}, RoomToKeep: c.room, Fields: []Field{c.field, added}}}
+		p.Records.OnlyFilled = []string{"blank"}
 		p.Guard(c.Safeguards)
 		got := map[bool]string{true: "kept", false: "final"}[p.KeepOld]
 		if p.Outcome == Blocked {

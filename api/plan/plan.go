@@ -102,12 +102,14 @@ type Records struct {
 	// Fields are those that a conversion adds, removes or changes, the most often emptied first.
 	Fields     []Field `json:"fields"`
 	MoreFields int     `json:"more_fields,omitempty"` // left out of a long list
+	// OnlyFilled names those of them that change only where they had no value. Release 1.3.0 does not list them.
+	OnlyFilled []string `json:"only_filled,omitempty"`
 	// MigrationSeconds is a rough estimate for all of them, beside the present traffic.
 	MigrationSeconds float64 `json:"migration_seconds"`
 	Quota            Quota   `json:"quota,omitzero"` // if they are converted
 	// KeptBytes is the part of Quota.After that the old rows take, if they are kept.
 	KeptBytes int64 `json:"kept_bytes,omitempty"`
-	// MayShed says that a repair meets entries which may be too large to keep their old rows.
+	// MayShed says that a repair meets entries which are too large to keep their old rows.
 	MayShed bool `json:"may_shed,omitempty"`
 	// RoomToKeep says that the old rows could be kept, and would leave half of every limit free.
 	RoomToKeep bool `json:"room_to_keep,omitempty"`

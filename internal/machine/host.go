@@ -174,10 +174,10 @@ func (h *host) Emit(key []byte, event int, value []byte) error {
 
 // flaw says why an entry cannot be stored as a call or a step has left it, or returns nil.
 func (h *host) flaw(e *entry.Entry) *limitError {
-	r, most := h.upgrades.registry, h.upgrades.limits.RecordBytes
-	if size := e.Bound(); int64(size) > most {
-		return beyond(protocol.RecordTooLarge, "the key would hold %d bytes, and the limit is %d", size, most)
+	if flaw := h.upgrades.oversize(e); flaw != nil {
+		return flaw
 	}
+	r := h.upgrades.registry
 	if e.Plain() {
 		return nil
 	}

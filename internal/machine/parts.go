@@ -152,7 +152,7 @@ func (m *Machine) planPass(u *upgrades, next *Version, c *Command, last uint64) 
 	if g.KeepOld = c.KeepOld; c.KeepOld {
 		for _, id := range g.Tables {
 			position, _ := d.Table(r.Tables[id].Name)
-			r.keep(r.Tables[id].Name, d.Tables[position].Layout-1)
+			r.keep(r.Tables[id].Name, d.Tables[position].Layout-1, u.level)
 		}
 	}
 	u.migration, u.registry = &g, &r

@@ -98,11 +98,7 @@ func (s *settler) convert(key []byte, e *entry.Entry, done *settlement) error {
 func (s *settler) convertRows(key []byte) (result sandbox.Result, err error) {
 	u, e := s.step.upgrades, &s.step.copy.Entry
 	g := u.migration
-	for i, kept := range g.kept {
-		if old, found := e.Row(g.Tables[i]); found {
-			e.PutRow(kept, old)
-		}
-	}
+	g.keepRows(e)
 	s.step.converting = g.Tables
 	for position, id := range s.step.binding.tables {
 		old, found := e.Row(id)
@@ -119,27 +115,6 @@ func (s *settler) convertRows(key []byte) (result sandbox.Result, err error) {
 			s.step.events = s.step.events[:0]
 		}
 	}
-	if !g.KeepOld {
-		u.shedKept(e)
-	}
+	u.shedKept(e)
 	return result, nil
-}
-
-// shedKept makes room in a converted entry that is too large. It first loses the rows that the running migration keeps.
-// Only a repair takes those of earlier migrations too, the oldest first.
-func (u *upgrades) shedKept(e *entry.Entry) {
-	g, tooLarge := u.migration, func() bool { return int64(e.Bound()) > u.limits.RecordBytes }
-	if len(g.kept) > 0 && tooLarge() {
-		for _, kept := range g.kept {
-			e.DeleteRow(kept)
-		}
-	}
-	if g.Version == g.began || !release.RepairShedsAnyKeptRow.At(u.level) {
-		return
-	}
-	for id, t := range u.registry.Tables {
-		if t.Kept && tooLarge() {
-			e.DeleteRow(uint8(id))
-		}
-	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A Registry says what the entries hold, and which steps are outstanding for them. It is immutable.
-// An id is never used for another table or timer, so rows outlast the versions that lack their table.
+// Only the id of a dropped table is ever used again, so rows outlast the versions that lack their table.
 type Registry struct {
 	Tables       []Table  // by id; the first holds the records
 	Timers       []Timer  // by id
@@ -121,11 +121,24 @@ func (r *Registry) Converts(d *schema.Description) (ids []uint8) {
 	return ids
 }
 
-// keep adds a table for the rows of another in some layout, unless there is one.
-func (r *Registry) keep(name string, layout uint32) {
-	if r.findKept(name, layout) < 0 {
-		r.Tables = append(slices.Clip(r.Tables), Table{Name: name, Layout: layout, Kept: true})
+// keep adds a table for the rows of another in some layout, unless there is one. No drop may be running.
+// Dropped tables are remembered, so that a drop can be repeated, until half of the ids are taken.
+func (r *Registry) keep(name string, layout uint32, level int) {
+	if r.findKept(name, layout) >= 0 {
+		return
 	}
+	kept := Table{Name: name, Layout: layout, Kept: true}
+	r.Tables = slices.Clone(r.Tables)
+	if id := slices.IndexFunc(r.Tables, func(t Table) bool { return t.Dropped }); id >= 0 && len(r.Tables) >= mostIDs/2 && release.DroppedTablesAreReused.At(level) {
+		r.Tables[id] = kept
+	} else {
+		r.Tables = append(r.Tables, kept)
+	}
+}
+
+// HasTablesToSpare reports whether at most half of all ids for tables are in use.
+func (r *Registry) HasTablesToSpare() bool {
+	return len(slices.DeleteFunc(slices.Clone(r.Tables), func(t Table) bool { return t.Dropped })) <= mostIDs/2
 }
 
 // owner returns the version that was, or is to be, active when a timer is due.

@@ -37,7 +37,9 @@ func (tx *transaction) useStuck(r *touched, stuck *stuckError, how use) bool {
 		gone = how.table == entry.Records && r.Plain() && release.ReplaceableStuckRecords.At(u.level)
 	case stuck.reason == protocol.RepairNeeded: // nothing is wrong with the entry
 	case how.kind == puts:
-		gone = u.convertsOnlyTheRecord()
+		if gone = u.convertsOnlyTheRecord() && (len(u.migration.kept) == 0 || u.catalog.HasRoomToKeep(&r.Entry)); gone {
+			u.migration.keepRows(&r.Entry)
+		}
 	default:
 		if r.deleted = append(r.deleted, how.table); u.ownAllConverted(r.deleted) {
 			r.stopped = nil
@@ -52,7 +54,9 @@ func (tx *transaction) useStuck(r *touched, stuck *stuckError, how use) bool {
 
 // convertsOnlyTheRecord reports whether the running conversion can make no other row, no timer and no event.
 func (u *upgrades) convertsOnlyTheRecord() bool {
-	return u.registry.onlyRecords() && len(u.versions[u.migration.Version-1].Description.Events) == 0
+	r := u.registry
+	others := len(r.Timers) > 0 || slices.ContainsFunc(r.Tables[1:], func(t Table) bool { return !t.Kept })
+	return !others && len(u.versions[u.migration.Version-1].Description.Events) == 0
 }
 
 // ownAllConverted reports whether the rows of some tables own every row and timer that the running conversion could make.

@@ -13,7 +13,7 @@ import (
 
 const (
 	mostFields     = 100  // in a plan
-	mostLostFields = 2000 // since each must be named, those that lose values are listed beyond that, without examples
+	mostLostFields = 2000 // since each must be named, those whose values are replaced are listed beyond that, without examples
 	fieldExamples  = 2
 	valueBytes     = 200 // of a value in an example
 	// Comparing counts as this much fuel a byte, so that its time is not taken for the conversion's.
@@ -115,7 +115,10 @@ func byName[T any](old, next []T, name func(*T) string) iter.Seq2[*T, *T] {
 }
 
 // A fieldTally counts the records in which a field changes, apart from those in which it loses its value.
-type fieldTally struct{ emptied, altered changes }
+type fieldTally struct {
+	emptied, altered changes
+	filled           uint64 // those of the altered in which it had no value
+}
 
 type changes struct {
 	records  uint64
@@ -130,6 +133,7 @@ func addFields(sums, more []fieldTally) {
 	for i := range more {
 		sums[i].emptied.add(&more[i].emptied)
 		sums[i].altered.add(&more[i].altered)
+		sums[i].filled += more[i].filled
 	}
 }
 
@@ -167,6 +171,7 @@ func (p *pair) differs() bool {
 }
 
 func (t *fieldTally) count(key []byte, p *pair) {
+	t.filled += uint64(oneIf(p.old != nil && filled(p.old) == 0))
 	like := &t.altered
 	if p.next != nil && filled(p.next) < filled(p.old) {
 		like = &t.emptied
@@ -216,6 +221,16 @@ func excerpt(value []byte, start int) string {
 	return text
 }
 
+// onlyFilled names the fields that differ only where they had no value.
+func onlyFilled(pairs []pair, tallies []fieldTally) (names []string) {
+	for i, t := range tallies {
+		if t.filled > 0 && t.filled == t.emptied.records+t.altered.records && len(names) < mostLostFields {
+			names = append(names, pairs[i].name)
+		}
+	}
+	return names
+}
+
 // report lists the fields that differ, those that are emptied first. It counts those that it leaves out of a long list.
 func (c *comparer) report(tallies []fieldTally) (fields []plan.Field, more int) {
 	fields = []plan.Field{}
@@ -235,7 +250,7 @@ func (c *comparer) report(tallies []fieldTally) (fields []plan.Field, more int) 
 	}
 	slices.SortStableFunc(fields, func(a, b plan.Field) int { return cmp.Compare(b.Emptied, a.Emptied) })
 	for i := len(fields) - 1; i >= mostFields; i-- {
-		if !fields[i].LosesValues() || i >= mostLostFields {
+		if !fields[i].Alters() || i >= mostLostFields {
 			fields, more = slices.Delete(fields, i, i+1), more+1
 		} else {
 			fields[i].Examples = []plan.Change{}

@@ -142,7 +142,7 @@ func (j *job) perform() (*plan.Plan, error) {
 		return nil, err
 	}
 	p.Records.RoomToKeep = p.Records.Converts && couldKeep && j.roomToKeep(sum)
-	p.Records.MayShed = p.Repair && p.Records.KeptBytes > 0 && int64(sum.largest)+keptRowBytes*int64(len(p.Records.Tables)) > j.catalog.Limits.RecordBytes
+	p.Records.MayShed = p.Records.KeptBytes > 0 && sum.unkept > 0
 	p.Replicas = []plan.Replica{{Name: j.host.Name, Digest: j.digest.Sum128().Bytes(), WritesDigest: j.writesDigest()}}
 	if j.interpreted != nil {
 		p.Replicas[0].Interpreted = &j.checked

@@ -20,19 +20,23 @@ func (j *job) room(growth int64) plan.Quota {
 	return q
 }
 
-// couldKeep reports whether the cluster would also take the activation if it kept the old rows. It needs the scene.
+// couldKeep reports whether the cluster would also take the activation if it kept the old rows, at no cost to later ones. It needs the scene.
 func (j *job) couldKeep() bool {
 	command := j.command
 	command.KeepOld = true
-	return release.Entries.At(j.catalog.Level) && j.check(command) == nil
+	if !release.KeptRowsCountApart.At(j.catalog.Level) || j.check(command) != nil {
+		return false
+	}
+	keeping, err := j.catalog.Suppose(command, nil, j.next.Description(), j.scene.Time())
+	return err == nil && keeping.HasTablesToSpare()
 }
 
-// roomToKeep reports whether the old rows fit so easily that they can be kept unasked: each key, and all together, could then still double.
+// roomToKeep reports whether the old rows fit so easily that they can be kept unasked: no key can lack room for them, and all together could still double.
 func (j *job) roomToKeep(sum *tally) bool {
 	found := &j.plan.Records
 	now := j.room(0).Before
 	kept := now + keptRowBytes*int64(found.Total)*int64(len(found.Tables))
 	doubled := j.room(2*(max(found.Quota.After, now)+kept) - now)
 	fits := doubled.After <= doubled.Limit && (doubled.Ceiling == 0 || doubled.After <= doubled.Ceiling) && doubled.Overfills == ""
-	return fits && 2*int64(sum.largest) <= j.catalog.Limits.RecordBytes
+	return fits && sum.crowded == 0
 }

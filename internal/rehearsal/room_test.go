@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 )
 
 func TestOldRowsAreKeptUnaskedOnlyWithAmpleRoom(t *testing.T) {
@@ -12,15 +13,19 @@ func TestOldRowsAreKeptUnaskedOnlyWithAmpleRoom(t *testing.T) {
 		prepare func(*ledger)
 		want    bool
 	}{
-		"room": {func(*ledger) {}, true},
+		"room":    {func(*ledger) {}, true},
+		"level 4": {func(*ledger) {}, false},
 		"small disks": {func(l *ledger) {
 			l.apply(machine.Command{Kind: machine.SetCeiling, Ceiling: machine.Ceiling{NewRecords: 3 * l.Usage().Quotas(&l.Catalog().Limits)[0].Used}})
 		}, false},
 		"a large key": {func(l *ledger) {
-			l.apply(l.call("open", `{"account": "big", "region": %q, "in": %d}`, strings.Repeat("x", 20_000), day))
-		}, false},
+			l.apply(l.call("open", `{"account": "big", "region": %q, "in": %d}`, strings.Repeat("x", 40_000), day))
+		}, true},
 	} {
 		l := subscribers(t, day, "north", "south")
+		if name != "level 4" {
+			l.apply(machine.Command{Kind: machine.RaiseLevel, Level: uint32(release.KeptRowsCountApart)})
+		}
 		c.prepare(l)
 		if r := l.rehearse(t, "split", Request{}).Records; r.RoomToKeep != c.want || strings.Join(r.Tables, " ") != "record" {
 			t.Errorf("with %s, it says %+v", name, r)

@@ -158,9 +158,7 @@ func (j *job) try(ctx context.Context, work <-chan *chunk) {
 		k.tally, k.err = j.newTally(k.number < forecastChunks), context.Cause(ctx)
 		k.took = processorTime(func() {
 			for i := 0; i < len(k.records) && k.err == nil; i++ {
-				bytes := k.bytesBefore + k.bytesAfter
 				k.err = t.try(k.records[i], &k.tally)
-				k.largest = max(k.largest, int(k.bytesBefore+k.bytesAfter-bytes), 2*len(k.records[i].Value))
 			}
 		})
 		close(k.done)
@@ -193,6 +191,7 @@ func (j *job) report(sum *tally) {
 	found.BytesBefore, found.BytesAfter, found.Totals = sum.bytesBefore, sum.bytesAfter, sum.totals
 	if found.Fields = []plan.Field{}; j.fields != nil {
 		found.Fields, found.MoreFields = j.fields.report(sum.fields)
+		found.OnlyFilled = onlyFilled(j.fields.pairs, sum.fields)
 	}
 	_, found.DroppedTotals = j.totalsOf(j.before)
 	found.Events, j.plan.Lacks = sum.events, j.lacks(sum)

@@ -14,8 +14,9 @@ type tally struct {
 	failures                  uint64 // of the next rules, to convert or to count
 	stuckExamples             []plan.Mishap
 	bytesBefore, bytesAfter   uint64
-	largest                   int   // of the entries, with their bytes before and after together
-	growth                    int64 // from how they are stored now, so by a running migration too
+	crowded                   uint64 // entries whose rows from earlier upgrades may leave no room to keep more
+	unkept                    uint64 // entries that are converted, and keep no old row
+	growth                    int64  // from how they are stored now, so by a running migration too
 	totals                    []plan.Total
 	fields                    []fieldTally      // if the records are converted
 	keptBytes                 int64             // of the old rows that the conversion keeps
@@ -51,7 +52,7 @@ func (t *tally) add(u *tally) {
 	t.fuel, t.conversionFuel, t.took = t.fuel+u.fuel, t.conversionFuel+u.conversionFuel, t.took+u.took
 	t.failures, t.growth = t.failures+u.failures, t.growth+u.growth
 	t.stuckExamples = addMishaps(t.stuckExamples, u.stuckExamples...)
-	t.keptBytes, t.largest = t.keptBytes+u.keptBytes, max(t.largest, u.largest)
+	t.keptBytes, t.crowded, t.unkept = t.keptBytes+u.keptBytes, t.crowded+u.crowded, t.unkept+u.unkept
 	addFields(t.fields, u.fields)
 	addCounts(t.rows, u.rows)
 	addCounts(t.timers, u.timers)

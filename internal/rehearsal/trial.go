@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 
 	"example.com/rulebook/api/plan"
@@ -17,15 +18,14 @@ import (
 // A trial takes entries through the upgrade or the job, one at a time.
 type trial struct {
 	*runner
-	registry *machine.Registry
-	now      int64
+	next *machine.Catalog
+	now  int64
 	// earlier runs the steps that are outstanding already. It is nil in a repair, which takes those over.
 	earlier *machine.Settler
 	// These are nil unless there is a conversion or a job to try.
 	pass   *machine.Settler
 	fields *entryComparer
 
-	versions      []machine.Version
 	before, after counter
 	forecaster    *forecaster // or nil
 
@@ -36,7 +36,7 @@ type trial struct {
 
 func (j *job) newTrial(rules *sandbox.Program) *trial {
 	next := j.course(rules, true)
-	t := &trial{runner: j.newRunner(), registry: next.Registry, now: j.scene.Time(), versions: next.Versions}
+	t := &trial{runner: j.newRunner(), next: next.Catalog, now: j.scene.Time()}
 	_, t.before, t.after = j.newCounters(t.runner, j.before, next)
 	if !j.request.Repair {
 		t.earlier = t.settler(j.course(j.active, false))
@@ -62,7 +62,7 @@ func (t *trial) try(r table.Record, into *tally) error {
 }
 
 func (t *trial) countParts(r table.Record, into *tally) error {
-	if err := decode(t.registry, &t.entry, r); err != nil {
+	if err := decode(t.next.Registry, &t.entry, r); err != nil {
 		return err
 	}
 	for _, row := range t.entry.Rows {
@@ -109,7 +109,7 @@ func (t *trial) follow(stored table.Record, into *tally) error {
 		if _, err := t.fields.compare(old.Key, old, next, into.fields); err != nil {
 			return err
 		}
-		into.keptBytes += t.fields.keptBytes()
+		t.countKept(into)
 	}
 	if len(into.totals) > 0 {
 		if err := t.compareShares(old, next, into); err != nil {
@@ -117,6 +117,15 @@ func (t *trial) follow(stored table.Record, into *tally) error {
 		}
 	}
 	return t.forecast(old, next, into)
+}
+
+// countKept tallies the old rows of the entry whose fields were last compared.
+func (t *trial) countKept(into *tally) {
+	old, kept := &t.fields.old, t.fields.keptBytes()
+	converted := slices.ContainsFunc(old.Rows, func(r entry.Row) bool { return slices.Contains(t.next.Migration.Tables, r.Table) })
+	into.keptBytes += kept
+	into.unkept += uint64(oneIf(converted && kept == 0))
+	into.crowded += uint64(oneIf(!t.next.HasRoomToKeep(old)))
 }
 
 // runPass takes an entry through the conversion or the job, if there is one.
@@ -138,7 +147,7 @@ func (t *trial) runPass(old table.Record, into *tally) (next table.Record, stuck
 	t.scratch = append(t.scratch, passed.Log...)
 	for step := range passed.Log.Steps() {
 		for event := range step.Events.All() {
-			into.events[t.versions[step.Version-1].Description.Events[event.Position].Name]++
+			into.events[t.next.Versions[step.Version-1].Description.Events[event.Position].Name]++
 		}
 		if step.Kind == entry.JobStep {
 			into.job.count(old, &passed)

@@ -127,8 +127,10 @@ const (
 	QuotaResumesSweep Behaviour = 5
 	// ListsOwnTheirKeptRows deletes a list's kept rows when it is emptied.
 	ListsOwnTheirKeptRows Behaviour = 5
-	// RepairShedsAnyKeptRow lets a repair free an entry that is too large of the rows that earlier migrations kept.
-	RepairShedsAnyKeptRow Behaviour = 5
+	// KeptRowsCountApart gives a key's kept rows a limit of their own. Before, they take room from its other rows.
+	KeptRowsCountApart Behaviour = 5
+	// DroppedTablesAreReused gives the id of a table that has been dropped to the next rows that are kept.
+	DroppedTablesAreReused Behaviour = 5
 	// TimersCheckTheirKeys fails a call that sets a timer under a key which could not be stored.
 	TimersCheckTheirKeys Behaviour = 5
 	// RepairsSpareLaterPasses keeps a scheduled repair from a job that began after it was scheduled.

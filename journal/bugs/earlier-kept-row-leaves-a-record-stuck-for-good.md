@@ -6,7 +6,7 @@
 
 **Cause.** A repair shed only the rows that the running migration keeps.
 
-**Fix.** From level 5 it goes on to those of earlier migrations, the oldest first, until the key fits. A plain upgrade still sheds none, so nothing is lost unasked.
+**Fix.** From level 5 kept rows [take none of a key's room](old-rows-take-a-keys-room.md). A first fix had a repair shed those of earlier migrations too, which lost them.
 
 **Test.** `keep-old-x-size.txt`.
 

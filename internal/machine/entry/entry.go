@@ -7,7 +7,7 @@
 //	a byte       the number of timers
 //	the timers   each a byte of id and eight of due time; if the top bit of that is set, four of After and one of Failed
 //	the marks    only if jobs have failed for it, from format level 5 on: like a row of table 255
-//	the rows     each a byte of table, two of length, and the packed row
+//	the rows     each a byte of table, two of length, and the packed row; from level 5 on, a length of 65,535 has a third byte to add
 //
 // Both are in the order of their ids, so equal entries are equal bytes. An entry with only a row of table 0 has no
 // header, and its value is that row. Every entry below format level 4 is such a one.
@@ -34,6 +34,7 @@ const Never = math.MaxInt64
 const (
 	timerBytes, waitBytes, rowBytes = 9, 5, 3
 	waits                           = 1 << 63 // in a due time
+	longRow                         = math.MaxUint16
 )
 
 // ErrDamaged is the error of a header that Encode could not have written.
@@ -149,16 +150,16 @@ func (e *Entry) Decode(layout uint32, value []byte) error {
 }
 
 func (e *Entry) decodeRows(rest []byte) error {
-	if len(rest) == rowBytes+math.MaxUint16+1 && [rowBytes]byte(rest) == [rowBytes]byte{Records} {
-		e.Rows = append(e.Rows, Row{Records, rest[rowBytes:]}) // Only a marked record that fills its entry is so long, and its length wraps to 0.
-		return nil
-	}
 	for len(rest) >= rowBytes {
-		end := rowBytes + int(binary.LittleEndian.Uint16(rest[1:]))
+		start, size := rowBytes, int(binary.LittleEndian.Uint16(rest[1:]))
+		if size == longRow && len(rest) > rowBytes {
+			start, size = rowBytes+1, size+int(rest[rowBytes])
+		}
+		end := start + size
 		if n := len(e.Rows); end > len(rest) || n > 0 && rest[0] <= e.Rows[n-1].Table {
 			return ErrDamaged
 		}
-		e.Rows, rest = append(e.Rows, Row{rest[0], rest[rowBytes:end:end]}), rest[end:]
+		e.Rows, rest = append(e.Rows, Row{rest[0], rest[start:end:end]}), rest[end:]
 	}
 	if len(rest) > 0 {
 		return ErrDamaged
@@ -208,7 +209,18 @@ func (e *Entry) appendHeaded(b []byte) []byte {
 }
 
 func (r Row) append(b []byte) []byte {
-	return append(binary.LittleEndian.AppendUint16(append(b, r.Table), uint16(len(r.Value))), r.Value...)
+	b = binary.LittleEndian.AppendUint16(append(b, r.Table), uint16(min(len(r.Value), longRow)))
+	if len(r.Value) >= longRow {
+		b = append(b, byte(len(r.Value)-longRow))
+	}
+	return append(b, r.Value...)
+}
+
+func (r Row) headerBytes() int {
+	if len(r.Value) >= longRow {
+		return rowBytes + 1
+	}
+	return rowBytes
 }
 
 // Size returns the length of the value that stores e.
@@ -218,7 +230,7 @@ func (e *Entry) Size() int {
 	}
 	size := 1 + len(e.Timers)*timerBytes + e.NoteBytes()
 	for _, r := range e.Rows {
-		size += rowBytes + len(r.Value)
+		size += r.headerBytes() + len(r.Value)
 	}
 	return size
 }
@@ -230,7 +242,7 @@ func (e *Entry) Bound() int { return e.Size() - e.NoteBytes() + len(e.Timers)*wa
 func (e *Entry) NoteBytes() (size int) {
 	if len(e.Skipped) > 0 {
 		if size = rowBytes + len(e.Skipped); e.onlyRecord() {
-			size += 1 + rowBytes // It would otherwise have no header.
+			size += 1 + e.Rows[0].headerBytes() // It would otherwise have no header.
 		}
 	}
 	for _, t := range e.Timers {

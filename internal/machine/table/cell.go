@@ -21,7 +21,10 @@ const (
 	continued  = 1 << 15 // marks the size of a cell that has a tail
 	parity     = 1 << 14 // makes the ones in such a size and those six bytes even, lest a flipped bit send a write elsewhere
 	tailBits   = 12      // for its units
+	mostTail   = (1<<tailBits - 1) * unit
 )
+
+const _ = uint((parity-1)*unit - (cellHeader + bodyHeader + MaxKey + MaxValue)) // a cell's size must fit below its marks
 
 func padded(n int) int { return (n + unit - 1) &^ (unit - 1) }
 

@@ -5,7 +5,7 @@ import "encoding/binary"
 // The largest key and value that a table holds.
 const (
 	MaxKey   = 255
-	MaxValue = 68 << 10 // an entry at its limit, and its marks of jobs
+	MaxValue = 200 << 10 // an entry at its limit, with its kept rows and its marks of jobs
 )
 
 // Record is a value under a key that is not empty, with the number of its layout.

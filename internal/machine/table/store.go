@@ -85,7 +85,7 @@ func (w *workspace) overwrite(pool *pages.Pool, p *partition, s pages.Slot, b bo
 	case len(rest) == 0:
 	case len(rest) <= tailRoom:
 		pool.Write(tail, rest)
-	case padded(len(rest)) <= room/2:
+	case padded(len(rest)) <= min(room/2, mostTail):
 		w.cell = pad(append(w.cell[:0], rest...))
 		head.setTail(w.extend(pool, p, w.cell), len(w.cell))
 	default:

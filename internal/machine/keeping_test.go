@@ -1,0 +1,63 @@
+package machine
+
+import (
+	"bytes"
+	"testing"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
+)
+
+func TestOldRowsTakeNoneOfAKeysRoom(t *testing.T) {
+	m := startAt(t, release.Highest)
+	fill := func() {
+		t.Helper()
+		for pad := 64 << 10; pad > 64<<10-16; pad-- {
+			if receiptOf(t, m, call(t, m, "set", `{"key": "new%d", "pad": %d}`, m.Index(), pad)).Outcome == OK {
+				apply(t, m, call(t, m, "set", `{"key": "a", "pad": %d}`, pad))
+				if r := receiptOf(t, m, call(t, m, "set", `{"key": "a", "pad": %d}`, pad+1)); r.Reason != protocol.RecordTooLarge {
+					t.Fatalf("one more byte got %+v", r)
+				}
+				return
+			}
+		}
+		t.Fatal("no record fits")
+	}
+	for _, name := range []string{"fixed", "hundredths"} {
+		apply(t, m, call(t, m, "set", `{"key": "a", "pad": 65500}`))
+		apply(t, m, upgradeCommands(m, variant(t, name), words{"keep-old"})...)
+		if apply(t, m, Command{Kind: Sweep}); m.Catalog().Migration != nil {
+			t.Fatalf("the rewrite to %s came to %+v", name, m.Catalog().Migration)
+		}
+	}
+	fill()
+	loaded := restore(t, save(t, m.Snapshot()), m.options)
+	defer loaded.Close()
+	apply(t, loaded, call(t, loaded, "get", `{"key": "a"}`))
+	if value, _, _ := loaded.Peek([]byte("a")); len(value) < 3*65500 {
+		t.Errorf("the key holds only %d bytes", len(value))
+	}
+}
+
+func TestOldRowsThatWereDroppedUseUpNoTable(t *testing.T) {
+	for level, want := range map[int]int{4: 301, release.Highest: mostIDs / 2} {
+		r := Registry{Tables: []Table{{Name: "record"}}}
+		for layout := range uint32(300) {
+			r.keep("record", layout, level)
+			r.Tables[r.findKept("record", layout)].Dropped = true
+		}
+		if len(r.Tables) != want {
+			t.Errorf("level %d has %d tables, want %d", level, len(r.Tables), want)
+		}
+	}
+}
+
+func TestOldRowsDoNotKeepAStuckRecordFromBeingReplaced(t *testing.T) {
+	m := startAt(t, release.Highest)
+	apply(t, m, call(t, m, "set", `{"key": "a", "note": "panic"}`))
+	apply(t, m, upgradeCommands(m, variant(t, "tenths"), words{"keep-old"})...)
+	apply(t, m, Command{Kind: Sweep}, call(t, m, "set", `{"key": "a", "note": "anew"}`))
+	if value, _, _ := m.Peek([]byte("a")); m.Catalog().Migration != nil || !bytes.Contains(value, []byte("panic")) {
+		t.Errorf("the key holds %q, and the migration is %+v", value, m.Catalog().Migration)
+	}
+}
