@@ -10,40 +10,74 @@ const (
 )
 
 // An activity is what a payment took from an account, and how it left that.
-type activity struct{ taken, balance, turnover int64 }
+type activity struct {
+	taken, balance int64
+	seen
+}
 
-func (a *account) activity(taken int64) activity { return activity{taken, a.balance(), a.turnover()} }
+func (a *account) activity(taken int64) activity { return activity{taken, a.balance(), a.seen()} }
 
-// seen is what an account's turnover was when its timer was last set.
-type seen struct{ Turnover int64 }
+// seen is how an account stood when its timer was last set. It gives away any use under release 1.3.0's v5, which puts off no timer.
+type seen struct {
+	Turnover int64
+	Reserved int64 // when its newest reservation was made
+	Due      int64 // the timer
+}
+
+func (a *account) seen() seen {
+	s := seen{Turnover: a.turnover()}
+	if n := len(a.Reservations); n > 0 {
+		s.Reserved = a.Reservations[n-1].Expires - reservationLasts
+	}
+	return s
+}
+
+// noticed is the last top-up that an account had when release 1.3.0's v6 gave it notice.
+type noticed struct{ ToppedUpAt int64 }
 
 func (o *office) noteActivity(e sdk.Entry, did activity) {
 	if !o.startsExpiry && o.dormancy.Due(e) == 0 {
 		return
 	}
-	o.expireAt(e, midnight(seconds(e.Now())+year), did.turnover)
+	o.expireAt(e, midnight(seconds(e.Now())+year), did.seen)
 	if did.balance < lowLine && lowLine <= did.balance+did.taken {
 		o.lowBalance.Emit(e, &Notice{Amount: did.taken, Balance: did.balance})
 	}
 }
 
-func (o *office) expireAt(e sdk.Entry, at, turnover int64) {
+func (o *office) expireAt(e sdk.Entry, at int64, now seen) {
+	now.Due = at
 	o.dormancy.Set(e, nanoseconds(at))
-	o.seen.Put(e, &seen{turnover})
+	o.seen.Put(e, &now)
+}
+
+// lastUse returns the latest time at which an account whose timer is due may have been used without putting that off, or 0.
+func (o *office) lastUse(e sdk.Entry, a *account) int64 {
+	now := a.seen()
+	shown := max(a.ToppedUpAt, int64(a.Dated), now.Reserved)
+	then, noted := o.seen.Get(e)
+	notice, warned := o.notices.Get(e)
+	// Activity sets the timer to a midnight, and under release 1.3.0 leaves the row of a notice behind.
+	byEarlierNotice := then.Due != a.now && warned && a.now%day != 0
+	switch {
+	case byEarlierNotice && notice.ToppedUpAt == a.ToppedUpAt && shown < a.now:
+		return 0
+	case byEarlierNotice || !noted:
+		return shown
+	case now.Turnover != then.Turnover || now.Reserved > then.Reserved:
+		return max(a.now, shown)
+	}
+	return 0
 }
 
 func (o *office) expire(e sdk.Entry) {
 	record, a := o.accountIn(e)
-	used := max(a.ToppedUpAt, int64(a.Dated))
-	switch last, noted := o.seen.Get(e); {
-	case noted && last.Turnover != a.turnover(): // It was used during a rollback to release 1.3.0's v5, which notes nothing.
-		o.expireAt(e, midnight(max(a.now, used)+year), a.turnover())
-		return
-	case !noted && midnight(used+year) > a.now: // That release's v6 set the timer, so only the record can tell of such use.
-		o.expireAt(e, midnight(used+year), a.turnover())
+	if ends := midnight(o.lastUse(e, &a) + year); ends > a.now {
+		o.expireAt(e, ends, a.seen())
 		return
 	}
 	o.seen.Delete(e)
+	o.notices.Delete(e)
 	o.plans.Delete(e)
 	a.tidy()
 	if lost := a.pay(a.available() * a.micro); lost > 0 {

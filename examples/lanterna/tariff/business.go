@@ -39,6 +39,8 @@ type office struct {
 	sims     sdk.Table[sim]
 	seen     sdk.Table[seen]
 
+	notices sdk.Table[noticed] // which only release 1.3.0 wrote
+
 	renewal, dormancy, forgetting                 sdk.Timer
 	renewed, missed, lowBalance, expired, donated sdk.Event[Notice]
 }
@@ -56,6 +58,7 @@ func newOffice(t *Tariff) *office {
 		expired:    sdk.NewEvent[Notice]("credit_expired"),
 		donated:    sdk.NewEvent[Notice]("goodwill"),
 	}
+	o.notices = sdk.NewTable[noticed]("notice", 1)
 	o.renewal = o.plans.Timer("renew")
 	o.dormancy = o.accounts.Timer("dormant")
 	o.forgetting = o.sims.Timer("forget")
@@ -67,7 +70,7 @@ func newOffice(t *Tariff) *office {
 func (o *office) duties() []sdk.Part {
 	return []sdk.Part{
 		o.renewal.Runs(o.renew), o.dormancy.Runs(o.expire), o.forgetting.Runs(o.sims.Delete),
-		o.seen, o.renewed, o.missed, o.lowBalance, o.expired,
+		o.seen, o.notices, o.renewed, o.missed, o.lowBalance, o.expired,
 	}
 }
 

@@ -35,6 +35,6 @@ func (o *office) giveNotice(e sdk.Entry, w Warning) {
 	}
 	ends := a.now + min(max(int64(w.Seconds), shortestNotice), year)
 	if due := seconds(o.dormancy.Due(e)); due == 0 || ends < due {
-		o.expireAt(e, ends, a.turnover())
+		o.expireAt(e, ends, a.seen())
 	}
 }

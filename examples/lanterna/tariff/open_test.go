@@ -121,3 +121,24 @@ func TestAnIMSIFromBeforeV6IsNotGivenAway(t *testing.T) {
 	book.Upgrade("../v6")
 	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: statement(book, "1").IMSI}).Declined("imsi_taken")
 }
+
+func TestAChargeDuringARollbackWithinRelease130PutsOffTheExpiry(t *testing.T) {
+	v5, v6 := filepath.Join(release130(t), "v5"), filepath.Join(release130(t), "v6")
+	if known.Bug(t, "her credit has expired 66 days after a message") {
+		return
+	}
+	if book := chargedUnseen(t, v5, v6); ada(book).Balance == 0 {
+		t.Error("her credit has expired 66 days after a message")
+	}
+}
+
+func TestARenewalMissedUnderRelease130PaysThePriceOfItsTime(t *testing.T) {
+	v5 := filepath.Join(release130(t), "v5")
+	if known.Bug(t, "renewed 8500000") {
+		return
+	}
+	book := missedARenewal(t, v5)
+	book.Upgrade("../v7")
+	book.Advance(day)
+	expectEvents(t, book, "2030-01-07 renewed 8000000 34000000")
+}

@@ -52,6 +52,7 @@ func TestAnyUseDuringARollbackPutsOffTheExpiry(t *testing.T) {
 
 func TestUseUnderRelease130PutsOffTheExpiry(t *testing.T) {
 	outlastsHerNotice(t, filepath.Join(release130(t), "v5"), "charge", `{"account": "ada", "service": "sms", "units": 1}`)
+	outlastsHerNotice(t, filepath.Join(release130(t), "v5"), "usage", `{"account": "ada", "service": "voice", "want": 1}`)
 }
 
 func outlastsHerNotice(t *testing.T, v5, method, args string) {
@@ -96,26 +97,70 @@ func TestASessionByIMSIOutlastsARollback(t *testing.T) {
 	book.Call("credit_control", fromSIM("", someIMSI, "termination", 1, seconds(60, 0))).OK(credit(70_001, 929_999, tariff.Grant{}))
 }
 
-func TestAMissedRenewalShortensNoBundle(t *testing.T) {
-	book := rolledBack(t, filepath.Join(release130(t), "v5"), 40_000_000, func(book *sdktest.Book) {
+func missedARenewal(t *testing.T, v5 string) *sdktest.Book {
+	book := rolledBack(t, v5, 40_000_000, func(book *sdktest.Book) {
 		book.Call("subscribe", `{"account": "ada", "offer": "data-month"}`).OK(nil)
 	})
 	book.Advance(5 * day)
+	return book
+}
+
+func TestAMissedRenewalPaysItsOwnPriceOnceIfV6ReturnsFirst(t *testing.T) {
+	book := missedARenewal(t, filepath.Join(release130(t), "v5"))
+	for _, rules := range []string{"../v6", "../v7"} {
+		book.Upgrade(rules)
+		book.Advance(day)
+	}
+	expectEvents(t, book, "2030-01-07 renewed 8000000 34000000")
+}
+
+// chargedUnseen has one version set Ada's timer, and another charge her without a note of when. Then the timer comes due.
+func chargedUnseen(t *testing.T, v5, v6 string) *sdktest.Book {
+	book := sdktest.Start(t, v6)
+	book.Call("open", `{"account": "ada"}`).OK(nil)
+	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
+	book.Upgrade(v5)
+	book.Advance(300 * day)
+	book.Call("charge", `{"account": "ada", "service": "sms", "units": 1}`).OK(nil)
+	book.Upgrade("../v6")
+	book.Advance(66 * day)
+	return book
+}
+
+func TestCreditThatExpiresTooSoonIsAnnouncedAndCanBeRefunded(t *testing.T) {
+	book := chargedUnseen(t, filepath.Join(release130(t), "v5"), filepath.Join(release130(t), "v6"))
+	expectEvents(t, book, "2031-01-08 credit_expired 970000 0")
+	book.Call("refund", `{"account": "ada", "amount": 970000}`).OK(`{"credited": 970000, "balance": 970000}`)
+}
+
+func TestAMissedRenewalShortensNoBundle(t *testing.T) {
+	book := missedARenewal(t, filepath.Join(release130(t), "v5"))
 	var bought tariff.Bought
 	book.Call("buy", `{"account": "ada", "offer": "data-month"}`).OK(nil).Reply.Decode(&bought)
 	book.Upgrade("../v6")
 	same(t, "bundles", ada(book).Bundles, tariff.Bundle{Offer: 30, Units: 8_000_000, Expires: bought.Expires})
 }
 
+// She was last active long ago or lately, and under that release's rules or before a rollback to them.
 func TestANoticeOfRelease130OutlastsTheUpgrade(t *testing.T) {
-	book := sdktest.Start(t, filepath.Join(release130(t), "v5"))
-	book.Call("open", `{"account": "ada"}`).OK(nil)
-	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
-	book.Advance(400 * day)
-	book.Upgrade(filepath.Join(release130(t), "v6"))
-	giveTenDays(book)
-	book.Upgrade("../v6")
-	if book.Advance(11 * day); ada(book).Balance != 0 {
-		t.Error("her credit outlasts its notice")
+	v5, v6 := filepath.Join(release130(t), "v5"), filepath.Join(release130(t), "v6")
+	for _, c := range []struct {
+		rules string
+		idle  time.Duration
+	}{{v5, 400 * day}, {v5, 40 * day}, {v6, 40 * day}, {"../v6", 40 * day}} {
+		book := sdktest.Start(t, c.rules)
+		book.Call("open", `{"account": "ada"}`).OK(nil)
+		book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
+		if c.rules == "../v6" {
+			book.Upgrade(v6)
+		}
+		ask(book, "event", 1, 0, oneText).OK(nil)
+		book.Advance(c.idle)
+		book.Upgrade(v6)
+		giveTenDays(book)
+		book.Upgrade("../v6")
+		if book.Advance(11 * day); ada(book).Balance != 0 {
+			t.Errorf("%+v: her credit outlasts its notice", c)
+		}
 	}
 }
