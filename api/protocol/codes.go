@@ -46,6 +46,9 @@ const BadPatience = "bad_patience"
 // WrongLevel refuses a format level that is lower than the cluster's, or that a replica may not support.
 const WrongLevel = "wrong_level"
 
+// SuccessorMark is the sign in a caller's name such as shop+2. Names that are alike up to that sign share their commands' ids.
+const SuccessorMark = '+'
+
 // NoRelays is the entry in the list of relays that allows nothing. It is a new cluster's whole list.
 const NoRelays = "-"
 

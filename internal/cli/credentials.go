@@ -27,7 +27,7 @@ type credentialsCommand struct {
 }
 
 func (*credentialsCommand) Help() string {
-	return `A caller may do only what --methods, --read and --archiver name. With none of them, it may call every method and read the status. The replicas need not be told, and ` + "`rulebook revoke`" + ` ends the credentials. A voter's name gives that voter's, for a new machine.
+	return `A caller may do only what --methods, --read and --archiver name. With none of them, it may call every method and read the status. The replicas need not be told, and ` + "`rulebook revoke`" + ` ends the credentials. To replace the key of the caller shop, issue shop+2, which shares its idempotency keys. A voter's name gives that voter's, for a new machine.
 
 	rulebook credentials shop --methods topup,balance --dir prod
 	rulebook credentials grafana --read status --dir prod

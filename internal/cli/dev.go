@@ -89,7 +89,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 	out.say("making a cluster in %s, from %s", c.Dir, cmp.Or(c.Restore, "the rules in "+c.Rules))
 	return file, dir.fill(ctx, func(draft string) (err error) {
 		if c.Restore != "" {
-			_, err = c.restore(ctx, out, c.Restore, draft, file, nil)
+			_, err = c.restore(ctx, out, c.Restore, draft, file, nil, nil)
 		} else {
 			err = c.createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits())
 		}

@@ -206,7 +206,7 @@ type rejoinCommand struct {
 }
 
 func (*rejoinCommand) Help() string {
-	return `The replica moves its log and its snapshot into a folder on its own disk, and copies the cluster's state. Nothing is deleted, but "rulebook lost" can no longer list what it held, so run that first. It is refused unless a majority of the voters holds one history.
+	return `The replica moves its log and its snapshot into a folder on its own disk, and copies the cluster's state. Nothing is deleted, but "rulebook lost" can no longer list what it held, so run that first. Names that were revoked only in a voter's lost history are revoked again. It is refused unless a majority of the voters holds one history.
 
 	rulebook rejoin a1 --credentials prod/operator`
 }
@@ -230,6 +230,12 @@ func (c *rejoinCommand) Run(ctx context.Context, out *output) error {
 	if err := c.confirm(ctx, fmt.Sprintf("Have you saved the output of `rulebook lost %s`?", c.Replica)); err != nil {
 		return err
 	}
+	serves := members.lead().is(status.Serving) // otherwise it may need this replica to do so
+	if serves {
+		if err := c.keepRevocations(ctx, out, config, members, own); err != nil {
+			return fmt.Errorf("%s has not rejoined, since %w", c.Replica, err)
+		}
+	}
 	cluster, err := client.New(config)
 	if err != nil {
 		return err
@@ -239,6 +245,11 @@ func (c *rejoinCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	out.say("its old data goes to %s, on its machine", folder)
+	if !serves {
+		if err := c.keepRevocations(ctx, out, config, members, own); err != nil {
+			return fmt.Errorf("that was done, but %w", err)
+		}
+	}
 	for deadline := time.Now().Add(config.Timeout); time.Now().Before(deadline) && pause(ctx, pollEvery) == nil; {
 		later, err := poll(ctx, config)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/rulebook/api"
@@ -21,7 +22,8 @@ type restoreCommand struct {
 	From string `arg:"" name:"place" help:"A file written by rulebook backup or salvage, or an archive's folder or s3:// address."`
 	founding
 	cutoff
-	StateOn []string `placeholder:"NAME" help:"Put the state only on these replicas' disks. The others copy it from them when they start, so their folders are small."`
+	StateOn     []string `placeholder:"NAME" help:"Put the state only on these replicas' disks. The others copy it from them when they start, so their folders are small."`
+	Credentials string   `env:"RULEBOOK_CREDENTIALS" placeholder:"DIR" help:"An operator's folder of the old cluster, which notes the names that were revoked after the backup. An upgrade that one of them scheduled is cancelled."`
 }
 
 func (*restoreCommand) Help() string {
@@ -45,7 +47,7 @@ func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 	}
 	var err error
 	report.File, err = c.found(ctx, true, func(dir string, f cluster.File) (err error) {
-		report.Restored, err = c.restore(ctx, out, c.From, dir, f, c.StateOn)
+		report.Restored, err = c.restore(ctx, out, c.From, dir, f, c.StateOn, notedRevoked(out, c.Credentials))
 		return err
 	})
 	if err != nil {
@@ -58,7 +60,7 @@ func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 }
 
 // restore writes a new cluster's first disks, and says which state they hold.
-func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f cluster.File, stateOn []string) (archive.Point, error) {
+func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f cluster.File, stateOn, revoked []string) (archive.Point, error) {
 	if f.EmptyVolumes && len(stateOn) > 0 {
 		return archive.Point{}, errors.New("--state-on chooses among first disks, and --empty-volumes makes none: leave one out")
 	}
@@ -79,6 +81,9 @@ func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f 
 	case c.BeforeVersion != nil:
 		out.say("The scheduled upgrade to %s is cancelled, or it could take effect at once.", words.Title(s.Name, s.Label))
 		replay.CancelSchedule()
+	case slices.Contains(revoked, s.By) || c.cutsOffRevocation(ctx, out, place, point, s.By):
+		out.say("The scheduled upgrade to %s is cancelled, since %s, who scheduled it, was revoked later.", words.Title(s.Name, s.Label), s.By)
+		replay.CancelSchedule()
 	default:
 		out.say("Warning: an upgrade to %s is scheduled for %s, and takes effect at once if that has passed.", words.Title(s.Name, s.Label), api.Time(s.At).Format(time.RFC3339))
 	}
@@ -87,4 +92,19 @@ func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f 
 		return point, err
 	}
 	return point, node.RestoreDisks(dir, f, replay, stateOn)
+}
+
+// cutsOffRevocation reports whether an archive goes on beyond a state to revoke a name.
+func (c *cutoff) cutsOffRevocation(ctx context.Context, out *output, place string, at archive.Point, name string) (revoked bool) {
+	if !c.chosen() {
+		return false
+	}
+	a, err := openArchive(ctx, place)
+	if err == nil {
+		revoked, err = a.RevokesAfter(ctx, at.Index, name)
+	}
+	if err != nil {
+		out.say("Warning: it is unknown whether %s was revoked later: %v", name, err)
+	}
+	return revoked
 }

@@ -30,7 +30,7 @@ type revokeCommand struct {
 }
 
 func (*revokeCommand) Help() string {
-	return `From one index on, the cluster refuses every command in that name, and each replica closes its connections. It is permanent, so give the holder new credentials under another name. An upgrade that it had scheduled will not happen, and the changes of voters that it signed are first signed again by you. A name that no replica has seen, and that was not issued from DIR, is refused as a likely typo. An operator cannot revoke itself, so one is always left. A voter's key is replaced with ` + "`rulebook rotate`" + `.
+	return `From one index on, the cluster refuses every command in that name, and each replica closes its connections. It is permanent, so give the holder new credentials under another name. For the caller shop, choose shop+2, which shares its idempotency keys, so that no resend runs twice. An upgrade that it had scheduled will not happen, and the changes of voters that it signed are first signed again by you. A name that no replica has seen, and that was not issued from DIR, is refused as a likely typo. An operator cannot revoke itself, so one is always left. A voter's key is replaced with ` + "`rulebook rotate`" + `.
 
 	rulebook revoke shop --credentials prod/operator`
 }

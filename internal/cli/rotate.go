@@ -17,15 +17,15 @@ import (
 type rotateCommand struct {
 	Step string `arg:"" enum:"trust,switch,retire" help:"trust, then switch, then retire."`
 	Dir  string `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json, authority/ and every credentials folder to keep."`
-	// Force ends a rotation although the cluster file lists a learner. It is off because that may have become a voter, and would lose the proof.
-	// Set it if `rulebook voters` shows a learner too, or the cluster is down. Its gain was not measured. See journal/bugs/rotation-trusts-a-stale-list.md.
-	Force bool `help:"Retire the old authority even if DIR/cluster.json lists a learner."`
+	// Force rotates where the cluster cannot confirm its voters. It is off because a stale cluster file gives a removed voter a new key, or takes a voter for a learner.
+	// Set it if you know that file to be current. Its gain was not measured. See journal/bugs/rotation-trusts-a-stale-list.md.
+	Force bool `help:"Take DIR/cluster.json to be current: switch although the cluster is out of reach, or retire although it lists a learner."`
 }
 
 func (*rotateCommand) Help() string {
 	return `Each step rewrites ca.pem, cert.pem and key.pem in every credentials folder in DIR. Hand those out, and restart the replicas one at a time, and the callers, before the next step. The cluster serves throughout.
 
-Whoever has no folder in DIR is shut out by the last step, and so is each voter that DIR/cluster.json lists as removed. That is how a voter's key, or the authority's, is replaced. Any other name is ended sooner with ` + "`rulebook revoke`" + `.
+Whoever has no folder in DIR is shut out by the last step, and so is each removed voter. To know those, switch asks the cluster, with an operator's credentials from DIR. That is how a voter's key, or the authority's, is replaced. Any other name is ended sooner with ` + "`rulebook revoke`" + `.
 
 	rulebook rotate trust --dir prod    # everyone trusts a new authority too
 	rulebook rotate switch --dir prod   # everyone is signed by it
@@ -49,8 +49,12 @@ func (c *rotateCommand) Run(ctx context.Context, out *output) error {
 	defer dir.close()
 	step := cluster.Step(c.Step)
 	if step != cluster.Retire { // which keeps the list of the step before
-		if err := c.learnVoters(ctx); err != nil {
-			out.say("The cluster could not be asked for its voters, so each one that %s lists gets a new key: %v", filepath.Join(c.Dir, cluster.FileName), err)
+		switch err, file := c.learnVoters(ctx), filepath.Join(c.Dir, cluster.FileName); {
+		case err != nil && step == cluster.Switch && cluster.Rotating(c.Dir) && !c.Force: // the first step whose keys outlast the rotation
+			return fmt.Errorf("nothing was changed, since the cluster could not be asked for its voters, and one that was removed must get no new key: %w\n"+
+				"Run this where the cluster serves. If you cannot, check that %s lists no voter that has been removed, and add --force", err, file)
+		case err != nil:
+			out.say("The cluster could not be asked for its voters, so each one that %s lists gets a new key: %v", file, err)
 		}
 	}
 	next := afterRotating[step]

@@ -134,6 +134,7 @@ func (r roster) show(w io.Writer) {
 	if len(lead.Revoked) > 0 {
 		fmt.Fprintf(w, "Revoked: %s\n", strings.Join(lead.Revoked, ", "))
 	}
+	r.showLostRevocations(w)
 
 	fmt.Fprintf(w, "\nREPLICA\tSITE\tADDRESS\tROLE\tSTATE\tINDEX\tVERSION\tDIGEST\tAGAINST %s\n", lead.Name)
 	for _, m := range voters {

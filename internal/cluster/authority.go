@@ -84,7 +84,7 @@ func (a *Authority) IssueCaller(f File, name string, g Grant) (*Credentials, err
 }
 
 func (a *Authority) issue(f File, name string, role Role, g Grant, promotion string) (*Credentials, error) {
-	if err := cmp.Or(CheckName("name", name), g.check()); err != nil {
+	if err := cmp.Or(checkHoldersName(name, role), g.check()); err != nil {
 		return nil, err
 	}
 	if _, listed := f.Number(name); role == Voter && !listed {
@@ -96,7 +96,7 @@ func (a *Authority) issue(f File, name string, role Role, g Grant, promotion str
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if role == Caller {
-		template.URIs = g.uris()
+		template.URIs = g.uris(schemeOf(name))
 	}
 	if role.IsReplica() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

@@ -71,11 +71,8 @@ func newCredentials(f File, authorities []*x509.Certificate, pair tls.Certificat
 	for _, authority := range authorities {
 		c.roots.AddCert(authority)
 	}
-	_, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
-	if err != nil {
-		return nil, err
-	}
-	if c.Member, err = c.holder(pair.Leaf); err != nil {
+	var err error
+	if c.Member, err = c.verify(pair.Leaf); err != nil {
 		return nil, err
 	}
 	c.Grant = GrantOf(c.Role, pair.Leaf)
@@ -156,6 +153,14 @@ func (c *Credentials) config(admit func(Member) error) *tls.Config {
 			return admit(m)
 		},
 	}
+}
+
+// verify reads a certificate, if our authority signed it.
+func (c *Credentials) verify(cert *x509.Certificate) (Member, error) {
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+		return Member{}, err
+	}
+	return c.holder(cert)
 }
 
 // holder reads a certificate that our authority signed.

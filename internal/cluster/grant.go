@@ -102,17 +102,17 @@ func (g Grant) check() error {
 	return nil
 }
 
-const grantScheme, callPrefix, readPrefix, archiverURI = "rulebook", "call:", "read:", "report:archive"
+const callPrefix, readPrefix, archiverURI = "call:", "read:", "report:archive"
 
-func (g Grant) uris() (uris []*url.URL) {
+func (g Grant) uris(scheme string) (uris []*url.URL) {
 	for _, method := range g.Methods {
-		uris = append(uris, &url.URL{Scheme: grantScheme, Opaque: callPrefix + method})
+		uris = append(uris, &url.URL{Scheme: scheme, Opaque: callPrefix + method})
 	}
 	for _, topic := range g.Reads {
-		uris = append(uris, &url.URL{Scheme: grantScheme, Opaque: readPrefix + string(topic)})
+		uris = append(uris, &url.URL{Scheme: scheme, Opaque: readPrefix + string(topic)})
 	}
 	if g.Archiver {
-		uris = append(uris, &url.URL{Scheme: grantScheme, Opaque: archiverURI})
+		uris = append(uris, &url.URL{Scheme: scheme, Opaque: archiverURI})
 	}
 	return uris
 }
@@ -127,7 +127,7 @@ func GrantOf(role Role, cert *x509.Certificate) (g Grant) {
 		return Grant{Reads: []Topic{Status}} // for the console's survey
 	}
 	for _, uri := range cert.URIs {
-		if uri.Scheme != grantScheme {
+		if uri.Scheme != schemeOf(cert.Subject.CommonName) {
 			continue
 		}
 		if method, ok := strings.CutPrefix(uri.Opaque, callPrefix); ok {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.com/rulebook/internal/durable"
+	"example.com/rulebook/internal/text"
 )
 
 // issuedFile, in the authority's folder, has a line for each name that NoteIssued was given.
@@ -47,4 +48,25 @@ func WasIssued(dir, id, name string) (bool, error) {
 	}
 	holders, err := findHolders(dir, f)
 	return slices.ContainsFunc(holders, func(h holder) bool { return h.Name == name }), err
+}
+
+// FellowOperators returns a folder of credentials, and those beside it that hold an operator's certificate of the same cluster.
+func FellowOperators(folder string) []string {
+	folders := []string{folder}
+	own, err := LoadCredentials(folder)
+	if err != nil {
+		return folders
+	}
+	entries, _ := os.ReadDir(filepath.Join(folder, "..")) // which its holder need not be allowed to list
+	for _, entry := range entries {
+		other := filepath.Join(folder, "..", entry.Name())
+		certificates, err := text.ReadCertificates(filepath.Join(other, CertificateFile))
+		if err != nil || other == filepath.Clean(folder) {
+			continue
+		}
+		if m, err := own.verify(certificates[0]); err == nil && m.Role == Operator {
+			folders = append(folders, other)
+		}
+	}
+	return folders
 }

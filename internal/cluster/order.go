@@ -50,10 +50,7 @@ func (c *Credentials) signer(text []byte, s Signed, role Role) (name string, err
 	if err != nil {
 		return "", err
 	}
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
-		return "", err
-	}
-	signer, err := c.holder(cert)
+	signer, err := c.verify(cert)
 	if err != nil {
 		return "", err
 	} else if signer.Role != role {

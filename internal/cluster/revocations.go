@@ -98,13 +98,15 @@ func (r *Revocations) Add(name string) bool {
 	return true
 }
 
-// KeepOnly forgets every name that does not stand, and reports whether there was any.
-func (r *Revocations) KeepOnly(stands func(name string) bool) bool {
+// KeepOnly forgets every name that does not stand, and returns those.
+func (r *Revocations) KeepOnly(stands func(name string) bool) (forgotten []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	before := len(r.revoked)
-	maps.DeleteFunc(r.revoked, func(name string, _ bool) bool { return !stands(name) })
-	return len(r.revoked) < before
+	forgotten = slices.DeleteFunc(slices.Sorted(maps.Keys(r.revoked)), stands)
+	for _, name := range forgotten {
+		delete(r.revoked, name)
+	}
+	return forgotten
 }
 
 // hangUp closes a name's connections on another goroutine, since there may be thousands.

@@ -1,17 +1,20 @@
 package machine
 
 import (
+	"bytes"
+	"encoding/binary"
 	"maps"
 	"slices"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
 )
 
 // The machine trusts the name on a command, which a replica took from its sender's
 // certificate. It uses the name in three ways: the rules can read it, ids are
-// private to it, and an operator can revoke it.
+// private to it and its successors, and an operator can revoke it.
 
 // Revocation says that a name is no longer accepted. It is permanent.
 type Revocation struct {
@@ -85,12 +88,37 @@ func (u *upgrades) refuseRevoked(d *draft) bool {
 	return revoked
 }
 
+// stemOf returns the name under which a sender's ids are kept: shop, for both shop and shop+2.
+// So a revoked name's receipts must stay, and its stem may go on making more.
+func (u *upgrades) stemOf(by []byte) []byte {
+	if mark := bytes.IndexByte(by, protocol.SuccessorMark); mark > 0 && release.SuccessorsShareIDs.At(u.level) {
+		return by[:mark]
+	}
+	return by
+}
+
+// identify gives a draft that has an id its private id and its fingerprint, as if the stem of its sender's name had sent it.
+func (w *worker) identify(d *draft) {
+	stem := w.upgrades.stemOf(d.by)
+	if len(stem) < len(d.by) {
+		asSent := decoder{rest: d.request}
+		asSent.bytes()
+		d.request = slices.Concat(binary.AppendUvarint(nil, uint64(len(stem))), stem, asSent.all())
+	}
+	d.lookup.ID, d.fingerprint = w.privateID(d.ID, stem), w.fingerprint(d.Kind, d.request)
+}
+
+// privateIDOf is for inspection, between commands.
+func (m *Machine) privateIDOf(c *Command) ID {
+	return m.workers[0].privateID(c.ID, m.upgrades.stemOf([]byte(c.By)))
+}
+
 // privateID returns the id under which a sender's receipt is kept. Two senders that choose the
 // same id get different ones, so neither can read the other's receipt, or take its id first.
 // All of one sender's begin alike, which is how the set of receipts tells their owner.
-func (w *worker) privateID(id ID, by []byte) ID {
-	w.buf = append(append(w.buf[:0], id[:]...), by...)
-	private, owner := bytesOf(table.Hash(w.buf, w.seed)), ownerOf(by, w.seed)
+func (w *worker) privateID(id ID, stem []byte) ID {
+	w.buf = append(append(w.buf[:0], id[:]...), stem...)
+	private, owner := bytesOf(table.Hash(w.buf, w.seed)), ownerOf(stem, w.seed)
 	copy(private[:], owner[:])
 	return private
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
@@ -16,8 +17,9 @@ import (
 type revocations struct {
 	cluster.Revocations
 	path   string
-	seen   int  // names in the last catalog. They only grow
-	pruned bool // of the names that an override has lost
+	seen   int                      // names in the last catalog. They only grow
+	pruned bool                     // of the names that an override has lost
+	lost   atomic.Pointer[[]string] // those names
 	saving sync.WaitGroup
 }
 
@@ -34,12 +36,13 @@ func (n *Node) followRevocations(catalog *machine.Catalog) {
 	if catalog == nil {
 		return
 	}
-	lost := false
+	var lost []string
 	if !r.pruned && n.replica.Settled() {
 		r.pruned, lost = true, r.KeepOnly(func(name string) bool { _, ok := catalog.Revoked[name]; return ok })
 	}
-	if lost {
-		n.log.Warn("the cluster's history lacks a revocation that this replica had saved, so those credentials work again; see `rulebook status`")
+	if len(lost) > 0 {
+		r.lost.Store(new(lost))
+		n.log.Warn("the cluster's history lacks a revocation that this replica had saved, so those credentials work again; see `rulebook status`", "names", lost)
 	} else if len(catalog.Revoked) == r.seen {
 		return
 	}
@@ -56,6 +59,17 @@ func (n *Node) followRevocations(catalog *machine.Catalog) {
 
 // Revocations returns the names that this replica knows to be revoked.
 func (n *Node) Revocations() *cluster.Revocations { return &n.revoked.Revocations }
+
+// describeLostRevocations raises an alarm for each, until it is repeated or the replica restarts.
+func (n *Node) describeLostRevocations(s *status.Status, catalog *machine.Catalog) {
+	if lost := n.revoked.lost.Load(); lost != nil {
+		for _, name := range *lost {
+			if _, repeated := catalog.Revoked[name]; !repeated {
+				s.Alarms = append(s.Alarms, fmt.Sprintf("an override has lost the revocation of %s, whose credentials work again: run `rulebook revoke %[1]s`", name))
+			}
+		}
+	}
+}
 
 // describeOrders says who signed the state's orders, whose signatures were checked before they were logged.
 // It raises an alarm for a promotion that a revocation has made void. One that a rotation has voided lives on in the voter's certificate.

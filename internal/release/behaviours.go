@@ -113,6 +113,12 @@ const (
 	RaiseClosesRelays Behaviour = 5
 )
 
+// Level 5: callers.
+const (
+	// SuccessorsShareIDs keeps the receipts and sequences of a name such as shop+2 with those of shop. Before, no replica takes a call in such a name.
+	SuccessorsShareIDs Behaviour = 5
+)
+
 // Level 5: steps.
 const (
 	// StepsKeepTheirPlaces has a repair replace only the code of outstanding steps. Before, it also moves them to its own version, which can reorder them.

@@ -167,7 +167,7 @@ func (s *Server) callerOf(from *conn, c *api.Command) (string, *api.Refusal) {
 	switch {
 	case c.Caller == "" || c.Caller == from.member.Name:
 		return from.member.Name, from.mayCall(c.Method)
-	case from.member.Role != cluster.Voter || !s.neighbours.Include(from.member.Name) || cluster.CheckName("caller", c.Caller) != nil:
+	case from.member.Role != cluster.Voter || !s.neighbours.Include(from.member.Name) || cluster.CheckCallersName(c.Caller) != nil:
 		return "", refuse(api.CodeForbidden, "%s may not call as %.64q: only a voter passes on the calls of others", from.member.Name, c.Caller)
 	}
 	return c.Caller, nil
@@ -200,7 +200,7 @@ func (s *Server) track(c *conn) (ok bool) {
 }
 
 func (s *service) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.RevokeReply, error) {
-	if err := cluster.CheckName("name", r.Name); err != nil {
+	if err := cluster.CheckCallersName(r.Name); err != nil {
 		return nil, grpcError(refuse(api.CodeBadRequest, "%v", err))
 	}
 	if s.credentials != nil {

@@ -45,7 +45,8 @@ func (s *Server) mayHaveRecords(c *conn) *api.Refusal {
 }
 
 func revoked(name string) *api.Refusal {
-	return refuse(protocol.Revoked, "the credentials of %s are revoked: ask an operator for new ones, under another name", name)
+	return refuse(protocol.Revoked, "the credentials of %s are revoked: ask an operator for new ones, under another name. "+
+		"Only a caller's name such as %s can safely resend its calls", name, cluster.SuccessorOf(name))
 }
 
 // current reports whether a replica that says it serves can be believed to know of revocations.
