@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"math"
+
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/release"
@@ -46,25 +48,42 @@ func (m *Machine) secondOpinion(o *order) (outcomes.Opinion, error) {
 	return m.askReferees(o, func(outcome Outcome) bool { return outcome == OK })
 }
 
-// failedBefore reports whether a call's own input is to blame for its failure: proven rules fail it too, and still do if every row
-// is blank. A failure that needs what a row holds may be the new rules' doing, since they may have written that.
-func (m *Machine) failedBefore(o *order) (bool, error) {
-	referees := m.Catalog().Referees()
+// provenReferee returns the last of the referees, or nil if even that is unproven.
+func (c *Catalog) provenReferee() *Version {
+	referees := c.Referees()
 	if len(referees) == 0 {
+		return nil
+	}
+	if oldest := referees[len(referees)-1]; !c.unproven(oldest) && oldest.Probation.Verdict != protocol.ProbationFailed {
+		return oldest
+	}
+	return nil
+}
+
+// failedBefore reports whether a call would have failed with no upgrade: proven rules fail it too, and still do on the rows
+// that they would have written. If those are unknown, or do not get the call as far, blank rows stand in for them.
+func (m *Machine) failedBefore(o *order) (bool, error) {
+	if m.Catalog().provenReferee() == nil {
 		return false, nil
 	}
-	if oldest := referees[len(referees)-1]; m.Catalog().unproven(oldest) || oldest.Probation.Verdict == protocol.ProbationFailed {
-		return false, nil
+	if fail, err := m.refereesFail(o); !fail {
+		return false, err
 	}
-	tx := &m.workers[0].tx
-	defer func() { tx.blankRows = false }()
-	for _, tx.blankRows = range []bool{false, true} {
-		opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed })
-		if opinion != outcomes.WouldNotAccept || err != nil {
-			return false, err
+	if m.hasShadow() {
+		s := &understudy{m.workers[0], m.shadow}
+		if outcome, err := s.run(o); err != nil || outcome == Failed || outcome == OK {
+			return outcome == Failed, err
 		}
 	}
-	return true, nil
+	tx := &m.workers[0].tx
+	tx.blankRows = true
+	defer func() { tx.blankRows = false }()
+	return m.refereesFail(o)
+}
+
+func (m *Machine) refereesFail(o *order) (bool, error) {
+	opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed })
+	return opinion == outcomes.WouldNotAccept, err
 }
 
 // askReferees says whether any of them gives a call a better outcome. It runs in the call's turn,
@@ -72,7 +91,7 @@ func (m *Machine) failedBefore(o *order) (bool, error) {
 func (m *Machine) askReferees(o *order, better func(Outcome) bool) (outcomes.Opinion, error) {
 	w, opinion := m.workers[0], outcomes.CannotRun
 	for i, v := range m.Catalog().Referees() {
-		if outcome, err := w.runUnder(&w.referees[i], v.Number, o); err != nil || better(outcome) {
+		if outcome, err := w.runUnder(&w.referees[i], v.Number, o, w.recorder); err != nil || better(outcome) {
 			return outcomes.WouldAccept, err
 		}
 		opinion = outcomes.WouldNotAccept
@@ -80,27 +99,30 @@ func (m *Machine) askReferees(o *order, better func(Outcome) bool) (outcomes.Opi
 	return opinion, nil
 }
 
-// runUnder runs a call under an earlier version with the same layouts, and throws the execution away.
-func (w *worker) runUnder(r *runner, version uint32, o *order) (Outcome, error) {
+// runUnder runs a call under an earlier version with the same layouts, and leaves its writes in the transaction.
+func (w *worker) runUnder(r *runner, version uint32, o *order, entries store) (Outcome, error) {
 	if err := r.open(w.m, w.upgrades, version); err != nil {
 		return Refused, err
 	}
+	w.recorder.Begin(w.table.Pending())
+	w.tx.reset(w, entries, o, new(execution))
 	position, ok := r.methods[string(o.method)]
 	if !ok {
 		return Refused, nil
 	}
-	w.recorder.Begin(w.table.Pending())
-	w.tx.reset(w, w.recorder, o, new(execution))
 	w.tx.bind(version)
 	result, err := r.instance.Call(position, o.by, o.args, o.time, &w.tx)
 	w.tx.bind(w.upgrades.active().Number)
 	switch {
 	case err != nil:
-		err = w.interrupted(err)
+		if err = w.interrupted(err); err != nil {
+			r.close()
+		}
 		return w.tx.outcome, err
+	case release.OnlyNewFailuresCount.At(w.upgrades.level):
+		w.conclude(&result, math.MaxInt64)
+		return w.tx.outcome, nil
 	case result.Outcome == sandbox.Failed:
-		return Failed, nil
-	case release.OnlyNewFailuresCount.At(w.upgrades.level) && int64(len(result.Reply)) > w.upgrades.limits.ReplyBytes:
 		return Failed, nil
 	case result.Outcome == sandbox.Declined:
 		return Declined, nil

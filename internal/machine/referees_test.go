@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -61,22 +62,41 @@ func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, c := range map[string]struct {
+		steps       string // an upgrade to a variant, or a call
 		plan, parts int
-		version     uint32
-	}{"bad input": {1, 0, 2}, "a spoilt record": {2, 1, 3}} {
+		stays       bool
+	}{
+		"bad input":                         {"d choose", 1, 0, true},
+		"an old flaw in an old row":         {"choose d", 2, 1, true},
+		"an old flaw in a new row":          {"d choose", 2, 1, true},
+		"an old flaw, after a new price":    {"choose d rent", 2, 1, true},
+		"an old flaw, after two upgrades":   {"d choose rent x rent", 2, 1, true},
+		"a spoilt record":                   {"u choose", 1, 1, false},
+		"a spoilt record that was sound":    {"choose u choose rent", 1, 1, false},
+		"a record that was made blank":      {"z choose", 0, 2, false},
+		"a spoilt record, and then a price": {"u choose d rent", 1, 1, false},
+	} {
 		m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: wasm}, Options{})
+		for step := range strings.FieldsSeq(c.steps) {
+			if len(step) > 1 {
+				apply(t, m, call(t, m, step, `{"key": "a", "plan": %d}`, c.plan))
+				continue
+			}
+			chunks := chunksOf(bytes.Replace(wasm, []byte("variant=_"), []byte("variant="+step), 1))
+			activate := Command{Kind: Activate, Module: chunks[0].Module, Replaces: m.Catalog().Active().Number, Probation: protocol.UsualTerms}
+			apply(t, m, append(chunks, Command{Kind: Ready, Module: activate.Module, Voter: 1}, activate)...)
+		}
+		saved, version := save(t, m.Snapshot()), m.Catalog().Active().Number
+		m.Close()
+		m = restore(t, saved, m.options)
 		defer m.Close()
-		chunks := chunksOf(append(wasm[:len(wasm):len(wasm)], 0, 2, 1, 'x')) // with an empty custom section
-		activate := Command{Kind: Activate, Module: chunks[0].Module, Replaces: 1, Probation: protocol.UsualTerms}
-		apply(t, m, append(chunks, Command{Kind: Ready, Module: activate.Module, Voter: 1}, activate)...)
-		apply(t, m, call(t, m, "choose", `{"key": "a", "plan": %d}`, c.plan))
 		for range 101 {
 			if r := receiptOf(t, m, call(t, m, "charge", `{"key": "a", "parts": %d}`, c.parts)); r.Outcome != Failed {
 				t.Fatalf("%s: got %+v", name, r)
 			}
 		}
-		if got := m.Catalog().Active().Number; got != c.version {
-			t.Errorf("after %s, version %d is active, want %d", name, got, c.version)
+		if got := m.Catalog().Active().Number; (got == version) != c.stays {
+			t.Errorf("after %s under version %d, version %d is active", name, version, got)
 		}
 	}
 }

@@ -53,6 +53,8 @@ type settler struct {
 	converter runner   // for the running pass
 	timers    []runner // for each module whose timers it has run, until Unload
 
+	standIn uint32 // unless it is 0, the latest version whose code may run timers
+
 	step step
 	held []byte // the rows that have been written
 
@@ -137,6 +139,9 @@ func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *set
 // If it fails, or either of them lacks it, it waits for the version after its place.
 func (s *settler) runTimer(key []byte, e *entry.Entry, t entry.Timer, place, code uint32) error {
 	u := s.step.upgrades
+	if s.standIn != 0 {
+		code = min(code, s.standIn)
+	}
 	position := slices.Index(u.registry.bindings[code-1].timers, t.ID)
 	if position < 0 || !u.registry.hasTimer(place, t.ID) {
 		e.SetTimer(entry.Timer{ID: t.ID, Due: t.Due, After: place})

@@ -17,7 +17,7 @@ func TestOneCallConvertsOnlyTheRecordsThatItMayTouch(t *testing.T) {
 		t.Fatal(err)
 	}
 	const records = 128 // which the method reads
-	count := func(touches int64, swept bool) (r Receipt, mostConverted uint64) {
+	count := func(touches int64, swept bool) (r Receipt, mostConverted, inAll uint64) {
 		m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: variant(t, "whole"), Limits: Limits{Touches: touches}}, Options{})
 		defer m.Close()
 		for i := range records + 10 {
@@ -32,14 +32,14 @@ func TestOneCallConvertsOnlyTheRecordsThatItMayTouch(t *testing.T) {
 			r = receiptOf(t, m, call(t, m, "count", `{}`))
 			mostConverted = max(mostConverted, before-m.Usage().Unconverted)
 		}
-		return r, mostConverted
+		return r, mostConverted, records + 10 - m.Usage().Unconverted
 	}
-	early, converted := count(0, false)
-	late, _ := count(0, true)
-	if early.Outcome != OK || !bytes.Equal(early.Reply, late.Reply) || converted > records/3 {
-		t.Errorf("one try converted %d records, and the call got %+v; after the sweep it gets %+v", converted, early, late)
+	early, converted, inAll := count(0, false)
+	late, _, _ := count(0, true)
+	if early.Outcome != OK || !bytes.Equal(early.Reply, late.Reply) || converted > records/3 || inAll != records {
+		t.Errorf("one try converted %d records of %d, and the call got %+v; after the sweep it gets %+v", converted, inAll, early, late)
 	}
-	if r, converted := count(10, false); r.Outcome != Failed || converted > 10 {
+	if r, _, converted := count(10, false); r.Outcome != Failed || converted > 10 {
 		t.Errorf("a call that may touch 10 records converted %d, and got %+v", converted, r)
 	}
 }

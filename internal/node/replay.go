@@ -228,6 +228,11 @@ func modulesInUse(c *machine.Catalog) []protocol.Hash {
 	if c.Migration != nil {
 		modules = append(modules, c.Versions[c.Migration.Version-1].Module)
 	}
+	if c.Active().Probation.Verdict == protocol.ProbationRunning {
+		for _, v := range c.Referees() {
+			modules = append(modules, v.Module)
+		}
+	}
 	for _, staged := range c.Staged {
 		modules = append(modules, staged.Module)
 	}

@@ -10,4 +10,4 @@
 
 **Test.** `TestAProbationExcusesBadInputButNoSpoiltRecord`, and a case of `TestAProbationBlamesTheVersionThatBroughtAFlaw`.
 
-**Cost.** An old flaw that only some rows trigger counts again, so one caller can still roll back a sound version with it. That is the lesser harm: it raises an alarm, and spoils nothing.
+**Cost.** An old flaw that only some rows trigger counted again, until [a shadow](../a-shadow-for-probation.md) took the place of the blank rows.

@@ -1,20 +1,32 @@
-// Spoiling can store a plan that has no price, and then panics at each charge.
+// Spoiling can store a plan that has no price, and then panics at each charge. The tests choose a variant by writing its letter below.
 package main
 
 import "example.com/rulebook/sdk"
 
 type (
-	Account struct{ Plan, Spent int64 }
+	Account struct{ Plan, Users, Spent int64 }
 	Change  struct {
 		Key         string
 		Plan, Parts int64
 	}
 )
 
+var variant = "variant=_"
+
+// These are the variants.
+const dearer, unpriced, zeroing = 'd', 'u', 'z'
+
+func is(letter byte) bool { return variant[len(variant)-1] == letter }
+
 var prices = []int64{10, 20}
 
 func choose(tx sdk.Tx[Account], c Change) (Account, error) {
-	account := &Account{Plan: c.Plan}
+	account := &Account{Plan: c.Plan, Users: 1}
+	if is(unpriced) {
+		account.Plan++
+	} else if is(zeroing) {
+		account.Users = 0
+	}
 	tx.Put(c.Key, account)
 	return *account, nil
 }
@@ -23,13 +35,27 @@ func charge(tx sdk.Tx[Account], c Change) (Account, error) {
 	account, found := tx.Get(c.Key)
 	if found {
 		account.Spent += prices[account.Plan] / c.Parts
+		if c.Parts > 1 {
+			account.Spent /= account.Users
+		}
 		tx.Put(c.Key, account)
 	}
 	return *account, nil
 }
 
+// rent succeeds under any plan.
+func rent(tx sdk.Tx[Account], c Change) (Account, error) {
+	account, _ := tx.Get(c.Key)
+	account.Spent += prices[0]
+	tx.Put(c.Key, account)
+	return *account, nil
+}
+
 func init() {
-	sdk.Register(sdk.Rules[Account]{Name: "plans", Layout: 1, Methods: []sdk.Method[Account]{sdk.Write("choose", "", choose), sdk.Write("charge", "", charge)}})
+	if is(dearer) {
+		prices = []int64{11, 22}
+	}
+	sdk.Register(sdk.Rules[Account]{Name: "plans", Layout: 1, Methods: []sdk.Method[Account]{sdk.Write("choose", "", choose), sdk.Write("charge", "", charge), sdk.Write("rent", "", rent)}})
 }
 
 func main() {}

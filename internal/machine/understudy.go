@@ -1,0 +1,108 @@
+package machine
+
+import (
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
+)
+
+// A call that fails under every version may have met an old flaw, or a row that the new rules spoilt. To tell which, the proven
+// rules follow each write of a probation, in a shadow of the entries. If they fail the call there too, it would have failed with no upgrade.
+
+// A shadow that passes either of these is given up. Changing them changes results.
+const (
+	mostShadowCalls = 100_000
+	mostShadowBytes = 32 << 20
+)
+
+// castShadow gives a version that has just become active its shadow. One that follows unproven rules inherits theirs.
+func (m *Machine) castShadow() {
+	c := m.Catalog()
+	active, inherited := c.Active(), m.shadow
+	m.shadow = shadow{}
+	if active.Probation.Verdict != protocol.ProbationRunning || !release.OnlyNewFailuresCount.At(c.Level) {
+		return
+	}
+	switch proven := c.provenReferee(); {
+	case proven == nil:
+	case c.Migration != nil && c.Migration.Version > proven.Number: // The sweep would write with unproven code, and unfollowed.
+	case inherited.of == proven.Number:
+		m.shadow = inherited
+	case active.Restores == 0 && !c.unproven(&c.Versions[active.Number-2]):
+		m.shadow = shadow{of: proven.Number, stamp: c.Stamp}
+	}
+}
+
+// hasShadow is false from the moment that a pass begins, which the shadow's entries would miss.
+func (m *Machine) hasShadow() bool {
+	s := &m.shadow
+	return s.of != 0 && s.stamp == m.upgrades.registry.Stamp && s.calls <= mostShadowCalls && s.bytes <= mostShadowBytes
+}
+
+// An understudy is the store of a call that runs in a shadow. It reads the entries that the shadow lacks from the state.
+type understudy struct {
+	*worker
+	shadow
+}
+
+func (s *understudy) Get(key []byte) (stored table.Record, found bool, number int) {
+	if h := s.find(key, s.seed); h != nil {
+		return h.Record, h.exists, len(s.tx.touched)
+	}
+	stored, found, _ = s.recorder.Get(key)
+	return stored, found, len(s.tx.touched)
+}
+
+func (s *understudy) Put(number int, value []byte, layout uint32) {
+	s.put(table.Record{Key: s.tx.touched[number].key, Value: value, Layout: layout}, true, s.seed)
+}
+
+func (s *understudy) Delete(number int) {
+	s.put(table.Record{Key: s.tx.touched[number].key}, false, s.seed)
+}
+
+// shadowAfter returns the shadow that follows a call or a wake which is about to be stored. An error is the host's trouble.
+func (m *Machine) shadowAfter(o *order, e *execution) (shadow, error) {
+	if !m.hasShadow() {
+		return shadow{}, nil
+	}
+	s := &understudy{m.workers[0], m.shadow}
+	for i := range e.accesses {
+		if a := &e.accesses[i]; a.Wrote() && s.find(a.Key(), s.seed) == nil {
+			if err := s.preserve(a.Before()); err != nil {
+				return shadow{}, err
+			}
+		}
+	}
+	if e.wake || e.readOnly || e.outcome != OK {
+		return s.shadow, nil
+	}
+	if _, err := s.run(o); err != nil {
+		return shadow{}, err
+	}
+	s.tx.end(false)
+	s.calls++
+	return s.shadow, nil
+}
+
+// preserve adds an entry as it was before the probation's first write. It takes it through the running pass, as the sweep might have.
+func (s *understudy) preserve(stored table.Record, exists bool) error {
+	if exists && s.upgrades.awaitsPass(stored.Layout) {
+		s.begin(s.upgrades)
+		done, err := s.settle(&s.swept, &stored, instant{})
+		if err != nil || done.stopped != nil {
+			return err
+		}
+		stored.Layout, stored.Value = s.swept.Encode(done.stamp, &s.encoded)
+		exists = !s.swept.Empty()
+	}
+	s.put(stored, exists, s.seed)
+	return nil
+}
+
+// run runs a call under the proven rules, which also stand in for any later code of its keys' timers.
+func (s *understudy) run(o *order) (Outcome, error) {
+	s.standIn = s.of
+	defer func() { s.standIn = 0 }()
+	return s.runUnder(&s.proven, s.of, o, s)
+}
