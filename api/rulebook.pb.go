@@ -5320,7 +5320,9 @@ type ReleasedLog struct {
 	// In the reply to a report: this replica remembers an archive in that place.
 	Remembers bool `protobuf:"varint,13,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	// By era, which is the high bits of a term: a number that tells it from another override's that drew the same.
-	Marks         map[uint64]uint64 `protobuf:"bytes,14,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Marks map[uint64]uint64 `protobuf:"bytes,14,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// In the reply to a report: why this voter cannot keep the log for a new archive.
+	NoRoom        string `protobuf:"bytes,15,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5451,6 +5453,13 @@ func (x *ReleasedLog) GetMarks() map[uint64]uint64 {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *ReleasedLog) GetNoRoom() string {
+	if x != nil {
+		return x.NoRoom
+	}
+	return ""
 }
 
 type ArchiveReport struct {
@@ -6234,7 +6243,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\bposition\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"A\n" +
 	"\x0fReleasedRequest\x12.\n" +
-	"\x05after\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\x05after\"\x8a\x04\n" +
+	"\x05after\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\x05after\"\xa3\x04\n" +
 	"\vReleasedLog\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x12\n" +
@@ -6250,7 +6259,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\abatches\x18\v \x03(\v2\x15.rulebook.v1.LogBatchR\abatches\x12 \n" +
 	"\vcontradicts\x18\f \x01(\bR\vcontradicts\x12\x1c\n" +
 	"\tremembers\x18\r \x01(\bR\tremembers\x129\n" +
-	"\x05marks\x18\x0e \x03(\v2#.rulebook.v1.ReleasedLog.MarksEntryR\x05marks\x1a8\n" +
+	"\x05marks\x18\x0e \x03(\v2#.rulebook.v1.ReleasedLog.MarksEntryR\x05marks\x12\x17\n" +
+	"\ano_room\x18\x0f \x01(\tR\x06noRoom\x1a8\n" +
 	"\n" +
 	"MarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

@@ -29,6 +29,8 @@ type ReleasedLog struct {
 	Contradicts bool
 	// Remembers says, in the reply to a report, that the replica remembers an archive in that place.
 	Remembers bool
+	// NoRoom says, in such a reply, why this voter cannot keep the log for a new archive.
+	NoRoom string
 }
 
 // ReadReleased returns some of the batches that the named replica has released after a position. There may be none.
@@ -89,7 +91,7 @@ func (c *Client) askReleased(ctx context.Context, name string, ask func(context.
 	log := ReleasedLog{
 		Cluster: reply.Cluster, History: reply.History, Role: status.Role(reply.Role), Serving: reply.Serving, Time: reply.Time,
 		Base: reply.Base, Released: reply.Released, Snapshot: logPosition(reply.Snapshot), SnapshotIndex: reply.SnapshotIndex,
-		Batches: logBatches(reply.Batches), Contradicts: reply.Contradicts, Remembers: reply.Remembers, Marks: reply.Marks,
+		Batches: logBatches(reply.Batches), Contradicts: reply.Contradicts, Remembers: reply.Remembers, NoRoom: reply.NoRoom, Marks: reply.Marks,
 	}
 	copy(log.Hash[:], reply.Hash)
 	return log, nil

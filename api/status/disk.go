@@ -17,16 +17,22 @@ type Disk struct {
 	// State is the size of the records and receipts, and Growth how much of that is newer than the snapshot.
 	State  int64 `json:"state_bytes"`
 	Growth int64 `json:"growth_bytes"`
-	// Unarchived is the part of the log that an archive lacks. Nothing could replace it, so it is not dropped to make room.
+	// Uncompressed is the size of a snapshot in which nothing can be compressed. Overwrites alone can bring it to that.
+	Uncompressed int64 `json:"uncompressed_bytes,omitempty"`
+	// Unarchived is the part of the log that is kept because an archive lacks it. Promised is the room that is held free for that.
 	Unarchived int64 `json:"unarchived_bytes,omitempty"`
+	Promised   int64 `json:"promised_bytes,omitempty"`
 }
 
-// Percentages of a replica's room. The first goes by its last snapshot, and the others by the largest that the next could be.
+// Percentages of a replica's room. The first goes by the likely size of its next snapshot, and the others by the largest that growth could make it.
 const (
 	diskAlarm       = 80
 	diskLastWarning = 88
 	diskFull        = 90 // new records are refused
 )
+
+// The same, for a state that has stopped compressing. No write can be refused for doing that, so a disk must have the room beforehand.
+const uncompressedAlarm, uncompressedFull = 94, 97
 
 // Slack is what the log's files take beyond its batches. It is also what a start may need, and so the size of the reserve.
 func (d Disk) Slack() int64 { return min(32*mib, d.Total/5) }
@@ -54,11 +60,41 @@ func (d Disk) likelySnapshot() int64 {
 // roomFor returns the room with which a replica can go on for ever, writing snapshots of some size.
 func (d Disk) roomFor(snapshot int64) int64 { return 2 * (snapshot + d.Stretch() + d.Slack()) }
 
-// Needed is the room that the replica is likely to need, if the state does not grow.
-func (d Disk) Needed() int64 { return d.roomFor(d.likelySnapshot()) }
+// forPromise is how much more it needs while an archiver is away.
+func (d Disk) forPromise() int64 { return max(d.Promised-2*d.Stretch(), 0) }
 
-// spare returns what is sure to be left over of some percentage of its room. It may be negative.
+// Needed is the room that the replica is likely to need, if the state does not grow.
+func (d Disk) Needed() int64 { return d.roomFor(d.likelySnapshot()) + d.forPromise() }
+
+// spare returns what is left over of some percentage of its room, however the growth compresses. It may be negative.
 func (d Disk) spare(percent int64) int64 { return d.Room()*percent/100 - d.roomFor(d.NextSnapshot()) }
+
+// neededUncompressed is the least room with which the replica could go on, if nothing could be compressed.
+func (d Disk) neededUncompressed() int64 { return d.roomFor(d.Uncompressed) - d.Stretch() }
+
+func (d Disk) spareUncompressed(percent int64) int64 {
+	return d.Room()*percent/100 - d.neededUncompressed()
+}
+
+// Promising returns the disk as it is once archives are promised so much log. A volume that could never hold that promises none.
+func (d Disk) Promising(log int64) Disk {
+	if d.Total >= leastVolumeFor(log) {
+		d.Promised = log
+	}
+	return d
+}
+
+func leastVolumeFor(log int64) int64 { return log + log/4 }
+
+// WhyNoArchive is empty if the disk can promise a new archive so much log.
+func (d Disk) WhyNoArchive(log int64) string {
+	d.Promised = log
+	needed := (d.roomFor(d.NextSnapshot()) + d.forPromise()) * 100 / diskFull
+	if d.Total == 0 || d.Room() >= needed && d.Total >= leastVolumeFor(log) {
+		return ""
+	}
+	return fmt.Sprintf("its disk has %d MiB of room, and needs %d to keep %d MiB of log while the archiver is away", d.Room()/mib, max(needed, leastVolumeFor(log))/mib, log/mib)
+}
 
 // Unsure reports whether new records may soon be refused, for growth that a snapshot might show to take much less room.
 // It leaves room for half as much growth again, while that snapshot is written.
@@ -73,18 +109,32 @@ func (d Disk) Percent() int64 { return 100 * d.Needed() / max(d.Room(), 1) }
 // LogFits returns how long the log may be when a snapshot begins.
 func (d Disk) LogFits() int64 { return max(d.spare(100)+d.Stretch(), 0) }
 
-// ForNewRecords returns by how much the state may grow until new records are refused. It may be negative.
-func (d Disk) ForNewRecords() int64 { return d.spare(diskFull) / 2 }
+// LogToSpare returns how long it may be, and leave a part of the room to whatever else needs it.
+func (d Disk) LogToSpare() int64 { return max(d.spare(diskFull)+2*d.Stretch(), 0) }
 
-// ForGrowth returns by how much it may grow at all, which leaves the log only one stretch.
-func (d Disk) ForGrowth() int64 { return (d.spare(100) + d.Stretch()) / 2 }
+// ForNewRecords returns by how much the state may grow until new records are refused. It may be negative.
+func (d Disk) ForNewRecords() int64 {
+	return min(d.spare(diskFull)-d.forPromise(), d.spareUncompressed(uncompressedFull)) / 2
+}
+
+// ForGrowth returns by how much it may grow at all, which leaves the log only one stretch. It also keeps
+// the room for an absent archiver, and for a state that stops compressing, unless that room is gone already.
+func (d Disk) ForGrowth() int64 {
+	left := d.spare(100) + d.Stretch()
+	for _, precaution := range []int64{d.forArchives() - d.Stretch()/4 - d.Promised, d.spareUncompressed(100)} {
+		if precaution >= -d.Stretch() {
+			left = min(left, precaution)
+		}
+	}
+	return left / 2
+}
 
 // Outgrown reports whether the next snapshot would not fit even beside an empty log. Refusing growth no longer helps then.
 func (d Disk) Outgrown() bool { return d.spare(100)+2*d.Stretch() < 0 }
 
 // Without returns the disk as it would be at best, if the state lost some bytes.
 func (d Disk) Without(bytes int64) Disk {
-	d.State, d.Growth = d.State-bytes, max(d.Growth-bytes, -d.Snapshot)
+	d.State, d.Growth, d.Uncompressed = d.State-bytes, max(d.Growth-bytes, -d.Snapshot), max(d.Uncompressed-bytes, 0)
 	return d
 }
 
@@ -99,23 +149,40 @@ func (d Disk) forArchives() int64 { return d.LogFits() + d.Stretch()/2 }
 // Tight reports whether the state or the log could fill the disk within seconds.
 func (d Disk) Tight() bool { return d.Total > 0 && (d.ForNewRecords() < 256*mib || d.Exhausted()) }
 
+// short goes by the last snapshot alone, while that holds too little of the state to say how the rest compresses.
+func (d Disk) short() bool {
+	if d.Growth > d.State/2 {
+		d = d.Without(d.Growth)
+	}
+	return d.Percent() >= diskAlarm
+}
+
 // Alarm is empty while there is room.
 func (d Disk) Alarm() string {
-	nearlyFull, awaitsArchive := d.Free < min(d.Total/20, 512*mib), d.Unarchived > d.forArchives()/2
-	short := 100*d.roomFor(d.Snapshot)/max(d.Room(), 1) >= diskAlarm
-	mayNeedMore := !short && d.spare(diskLastWarning) < 0
-	if !short && !mayNeedMore && !nearlyFull && !awaitsArchive {
+	consequence := fmt.Sprintf("New records are refused from %d%%", diskFull)
+	switch awaitsArchive := d.Unarchived > d.forArchives()/2; {
+	case d.Total == 0:
+		return ""
+	case d.Outgrown():
+		consequence = "Its next snapshot may not fit, and the log would then fill the rest"
+	case awaitsArchive && d.Promised > d.forArchives():
+		consequence = fmt.Sprintf("It also keeps %d MiB of log that an archive lacks, and calls may be refused from %d MiB, until `rulebook archive` catches up or is retired",
+			d.Unarchived/mib, d.forArchives()/mib)
+	case awaitsArchive:
+		consequence = fmt.Sprintf("It also keeps %d MiB of log that an archive lacks. The archive gets a gap once that no longer fits, unless `rulebook archive` catches up", d.Unarchived/mib)
+	case d.short():
+	case d.spare(diskLastWarning) < d.forPromise():
+		consequence += fmt.Sprintf(", and for that the newest %d MiB of the state count uncompressed, until a snapshot holds them", d.Growth/mib)
+	case d.spareUncompressed(uncompressedAlarm) < 0:
+		consequence = fmt.Sprintf("But they need %d MiB, or %d%%, if the records are overwritten with data that does not compress, and new records are refused once that is %d%%",
+			d.neededUncompressed()/mib, 100*d.neededUncompressed()/max(d.Room(), 1), uncompressedFull)
+	case d.Free >= min(d.Total/20, 512*mib):
 		return ""
 	}
-	consequence := fmt.Sprintf("New records are refused from %d%%", diskFull)
-	if d.Outgrown() {
-		consequence = "Its next snapshot may not fit, and the log would then fill the rest"
-	} else if awaitsArchive {
-		consequence = fmt.Sprintf("It also keeps %d MiB of log that an archive lacks, and calls are refused from %d MiB, until `rulebook archive` catches up or is retired",
-			d.Unarchived/mib, d.forArchives()/mib)
-	} else if mayNeedMore {
-		consequence += fmt.Sprintf(", and for that the newest %d MiB of the state count uncompressed, until a snapshot holds them", d.Growth/mib)
+	log := "the log"
+	if d.forPromise() > 0 {
+		log = fmt.Sprintf("the %d MiB of log that an archive may lack", d.Promised/mib)
 	}
-	return fmt.Sprintf("its disk is short of room: two snapshots and the log need %d MiB, which is %d%% of the %d MiB that it can use, and %d MiB are free. "+
-		"%s. Enlarge the volume, or remove other files from it", d.Needed()/mib, d.Percent(), d.Room()/mib, d.Free/mib, consequence)
+	return fmt.Sprintf("its disk is short of room: two snapshots and %s need %d MiB, which is %d%% of the %d MiB that it can use, and %d MiB are free. "+
+		"%s. Enlarge the volume, or remove other files from it", log, d.Needed()/mib, d.Percent(), d.Room()/mib, d.Free/mib, consequence)
 }

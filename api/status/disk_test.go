@@ -59,3 +59,50 @@ func TestGrowthThatMayNotCompressIsMeasuredThenAlarmsAndThenIsRefused(t *testing
 		t.Errorf("two snapshots and the log may not fit %+v", d)
 	}
 }
+
+func TestAStateThatCompressesWellIsAdmittedOnlyIfItNeedNot(t *testing.T) {
+	for _, room := range []int64{300 * mib, 10e9, 15e9, 40e9, 120e9} {
+		holding := func(state, file int64) Disk {
+			return Disk{Total: room, Free: room - file, Snapshot: file, State: state, Uncompressed: state}
+		}
+		state := int64(0)
+		growUntil := func(done func(Disk) bool) Disk {
+			for !done(holding(state, state/100)) {
+				state += mib
+			}
+			return holding(state, state/100)
+		}
+		if d := growUntil(func(d Disk) bool { return d.Alarm() != "" }); d.ForNewRecords() <= 0 {
+			t.Errorf("%+v refuses records as soon as it raises the alarm", d)
+		}
+		if d := growUntil(func(d Disk) bool { return d.ForNewRecords() <= 0 }); d.ForGrowth() <= 0 {
+			t.Errorf("%+v refuses charges with the new records", d)
+		}
+		growUntil(func(d Disk) bool { return d.ForGrowth() <= 0 })
+		if d := holding(state, state); d.Outgrown() || d.Exhausted() || !d.SnapshotFits() {
+			t.Errorf("once it is overwritten, the state does not fit %+v", d)
+		}
+	}
+}
+
+// Each is a column of docs/sizing.md, on the disk that its formula gives, and with an archive.
+func TestTheAdvisedDisksRaiseNoAlarm(t *testing.T) {
+	for accounts, receipts := range map[int64]int64{1e6: 0.2e9, 5e6: 1.3e9, 30e6: 1.3e9, 100e6: 6e9} {
+		file, plain := accounts*280+receipts, accounts*336+receipts
+		room := (2*file + 4*gib) * 4 / 3
+		d := Disk{Total: room, Free: room - file, Snapshot: file, State: plain, Uncompressed: plain}
+		if why := d.WhyNoArchive(4*gib) + d.Promising(4*gib).Alarm(); why != "" || d.Promising(4*gib).Tight() {
+			t.Errorf("%d accounts are tight in %+v: %s", accounts, d, why)
+		}
+	}
+}
+
+func TestTheAlarmDoesNotWaitForTheNextSnapshot(t *testing.T) {
+	d := Disk{Total: 32 * gib, Free: 16 * gib, Snapshot: 7 * gib, State: 7 * gib}
+	for d.Alarm() == "" {
+		d.State, d.Growth = d.State+mib, d.Growth+mib
+	}
+	if d.Percent() != diskAlarm {
+		t.Errorf("it came at %d%%", d.Percent())
+	}
+}

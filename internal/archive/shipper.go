@@ -235,8 +235,22 @@ func (s *shipper) open(ctx context.Context) (*Archive, error) {
 			"If it is gone for good, an operator must run `rulebook archive --retire --to %[1]s`, and a new one then begins", s.Store)
 	case !there && !heardEnough:
 		return nil, errUnheard
+	case !there:
+		if err := checkRoom(best); err != nil {
+			return nil, err
+		}
 	}
 	return claim(ctx, s.Store, best[0].Cluster)
+}
+
+// checkRoom refuses to begin an archive whose archiver could not be away without a gap, or a stop.
+func checkRoom(serving []source) error {
+	for _, r := range serving {
+		if r.NoRoom != "" {
+			return refusal{fmt.Errorf("voter %s has no room for an archive: %s. None was begun. Enlarge its volume, or remove other files from it", r.Name, r.NoRoom)}
+		}
+	}
+	return nil
 }
 
 // hasWaitedEnough reports whether a new archive may begin without the replicas that are unheard.

@@ -3,6 +3,7 @@ package machine
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -17,6 +18,8 @@ import (
 type code struct {
 	size uint32
 	sum  table.Sum
+
+	packedBytes atomic.Int64 // 0 until it is packed
 
 	mu     sync.Mutex
 	plain  []byte        // nil while nobody is likely to ask
@@ -75,6 +78,7 @@ func unpackCode(packed []byte) (*code, error) {
 	}
 	c := newCode(plain)
 	c.plain, c.packed = nil, pages.Seal(packed)
+	c.packedBytes.Store(int64(len(packed)))
 	return c, nil
 }
 
@@ -111,6 +115,7 @@ func (c *code) writePacked(wanted bool, write func([]byte)) (err error) {
 			return errBlobDamaged
 		}
 		packed = pages.Seal(b)
+		c.packedBytes.Store(int64(len(b)))
 	}
 	c.mu.Lock()
 	if c.packed = packed; !wanted {

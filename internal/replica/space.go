@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/replica/state"
 )
 
 // A disk must hold two snapshots and some log. As it runs short, the replica raises an alarm and keeps less log. Then the leader
@@ -23,6 +24,11 @@ const ceilingOutlasts = 5 * time.Minute
 func (r *Replica) NoteSpace(space status.Disk, snapshot uint64) {
 	r.keeper.NoteSpace(space, snapshot)
 	r.warn(&r.shortOfDisk, "short of disk", r.diskAlarm())
+}
+
+func (r *Replica) archivesWant() state.Archives {
+	all := r.currentArchives()
+	return state.Archives{From: all.wanted(r.ordered.Base()), Begun: slices.ContainsFunc(all, func(a archive) bool { return a.Time != 0 })}
 }
 
 // tightDisk is what a voter reports of its disk: nothing, while that has plenty of room.

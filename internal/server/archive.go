@@ -64,7 +64,7 @@ func releasedLog(log replica.ReleasedLog, err error) (*api.ReleasedLog, error) {
 	return &api.ReleasedLog{
 		Cluster: log.Cluster, History: log.History, Role: string(log.Role), Serving: log.Serving, Time: log.Time,
 		Base: log.Base, Released: log.Released, Hash: log.Hash[:], Snapshot: logPosition(log.Snapshot.Position), SnapshotIndex: log.Snapshot.Command,
-		Batches: logBatches(log.Batches), Contradicts: log.Contradicts, Remembers: log.Remembers, Marks: marks,
+		Batches: logBatches(log.Batches), Contradicts: log.Contradicts, Remembers: log.Remembers, NoRoom: log.NoRoom, Marks: marks,
 	}, recoveryError(err)
 }
 

@@ -72,3 +72,15 @@ func TestAReplicaThatHasDiscardedItsSnapshotStillKnowsItsNeed(t *testing.T) {
 		}
 	})
 }
+
+func TestTheDiskAllowsForAllThatASnapshotHoldsUncompressed(t *testing.T) {
+	inClub(t, func(c club) {
+		c.mountVolumes()[c.leader()] = volume{total: 10e9}
+		c.join(joining{First: 1, Last: 5000, In: 1e9})
+		c.untilSnapshot(time.Minute)
+		c.runFor(time.Second)
+		if d := c.status().Disk; d.Uncompressed < d.Snapshot*98/100 || d.Uncompressed > d.Snapshot*102/100 { // This disk compresses nothing.
+			t.Errorf("it is %+v", d)
+		}
+	})
+}

@@ -9,7 +9,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/replica"
 )
 
 // A volume is a disk of some size, of which other files take a part.
@@ -215,49 +214,6 @@ func TestAVoterThatIsCutOffDoesNotSpeakForAllDisks(t *testing.T) {
 		c.partition(1<<alone.voter, false)
 		if c.runFor(3 * time.Second); alone.boot.replica.Advice().DisksFull() {
 			t.Error("it says that the voters' disks are full")
-		}
-	})
-}
-
-func TestShortDisksKeepTheLogThatAnArchiveLacks(t *testing.T) {
-	inClub(t, func(c club) {
-		volumes, archiver := c.mountVolumes(), &story{world: c.world}
-		c.join(joining{First: 1, Last: 3000, In: 1e9})
-		archive := func() {
-			archiver.archive(c.leader(), line{})
-			c.each(func(h *host) {
-				h.boot.replica.ReportArchive(replica.ArchiveReport{Name: "archive", Batch: archiver.archived.Index, Time: c.status().Time.UnixNano(), AlarmAfter: time.Hour})
-			})
-		}
-		archive()
-		state := int64(c.status().Bytes)
-		c.each(func(h *host) { volumes[h] = volume{total: 12 * state} })
-		c.every(20*time.Millisecond, func() {
-			if !c.disksFull() {
-				malformed := machine.Command{Kind: machine.Call, Method: "look", Args: make([]byte, state/20)}
-				for i := range malformed.Args {
-					malformed.Args[i] = byte(c.upTo(256))
-				}
-				c.leader().boot.replica.Submit(malformed.Append(nil), func(machine.Receipt, error) {})
-			}
-		})
-		c.await("an alarm", time.Minute, func() bool { return c.alarmed("log that an archive lacks") })
-		if c.disksFull() {
-			t.Error("calls were refused as soon as the alarm came")
-		}
-		c.await("calls are refused", time.Minute, c.disksFull)
-		if c.runFor(2 * time.Second); !c.disksFull() {
-			t.Error("calls are admitted again")
-		}
-		if d := c.status().Disk; d.Free < d.NextSnapshot()+d.Floor() {
-			t.Errorf("the log has taken the room of the snapshot that would free it: %+v", d)
-		}
-		archive()
-		c.await("calls are admitted", 5*time.Second, func() bool { return !c.disksFull() })
-		for range 100 {
-			if archive(); c.runUntil(100*time.Millisecond, c.disksFull) {
-				t.Fatal("calls are refused, although the archive keeps up")
-			}
 		}
 	})
 }

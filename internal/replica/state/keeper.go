@@ -133,6 +133,7 @@ type Keeper struct {
 	cfg        Config
 	phase      Phase // never Fetching, which follows from what the snapshot lane does
 	halt       string
+	weighed    weighed
 	unreadable consensus.SnapshotMeta // a snapshot that it kept, but could not load
 
 	fetchAt       int // tick

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -39,12 +40,32 @@ func (k *Keeper) Space() status.Disk {
 		return status.Disk{}
 	}
 	space := k.space
-	space.Unarchived = int64(k.Trimmer.unarchived)
+	if space.Unarchived = int64(k.Trimmer.unarchived.bytes); k.Trimmer.unarchived.Begun && k.cfg.Roster.Self() != 0 {
+		space = space.Promising(int64(k.cfg.Sizes.LogMost))
+	}
 	if k.Live() {
-		space.State = int64(k.cfg.Applier.Head().Usage.Size())
+		usage := k.cfg.Applier.Head().Usage
+		space.State, space.Uncompressed = int64(usage.Size()), usage.Uncompressed()+k.CatalogBytes()
 		space.Growth = max(space.State-int64(k.measured.bytes), 0)
 	}
 	return space
+}
+
+// weighed is what a catalog took, when a snapshot was the last to have packed its modules.
+type weighed struct {
+	catalog  *machine.Catalog
+	snapshot uint64
+	bytes    int64
+}
+
+// CatalogBytes returns what the modules and the jobs take.
+func (k *Keeper) CatalogBytes() int64 {
+	if !k.Live() {
+		k.weighed = weighed{}
+	} else if c, snapshot := k.cfg.Applier.Head().Catalog, k.Snapshots.onDisk.Index; c != k.weighed.catalog || snapshot != k.weighed.snapshot {
+		k.weighed = weighed{c, snapshot, c.Bytes()}
+	}
+	return k.weighed.bytes
 }
 
 // noteFetch takes the end of a copy that the replica cannot do without. Once one has lacked room, the log gives way until one succeeds.
@@ -63,13 +84,9 @@ func (k *Keeper) logFits() uint64 {
 	return uint64(k.Space().LogFits())
 }
 
-// shed drops what does not fit of the log behind the snapshot, as far as the archives hold it. A replica that wants it can copy the snapshot instead.
+// shed drops what does not fit of the log behind the snapshot, up to what stays for the archives. A replica that wants it can copy the snapshot instead.
 // It does not wait for a state, since the log goes on growing while one loads.
 func (t *Trimmer) shed(archived uint64) {
-	t.unarchived = 0
-	if archived < t.milestones[len(t.milestones)-1].index {
-		t.unarchived = t.after(archived)
-	}
 	for fits := t.keeper.logFits(); t.kept() > fits && len(t.milestones) > 1; {
 		next := t.milestones[1].index
 		if next > min(t.keeper.Snapshots.onDisk.Index, archived) || t.cutOff() {

@@ -24,7 +24,7 @@ type Trimmer struct {
 	logged     uint64 // bytes of the log at the start, and saved since
 	milestones []milestone
 	released   uint64 // bytes since the present state was loaded
-	unarchived uint64 // bytes that an archive lacks
+	unarchived unarchived
 	trimAt     uint64 // while it is halted: the batch that the next snapshot must reach, or 0
 
 	size uint64 // of the state, when there last was one
@@ -74,8 +74,9 @@ func (t *Trimmer) Saving(writes []consensus.Write) {
 	}
 }
 
-// Tick drops the log that no replica is likely to ask for. It takes the first batch that a child needs, and that an archive does.
-func (t *Trimmer) Tick(childrenWant func() uint64, archivesWant uint64) {
+// Tick drops the log that no replica is likely to ask for. It takes the first batch that a child needs.
+func (t *Trimmer) Tick(childrenWant func() uint64, archives Archives) {
+	archivesWant := t.keepForArchives(archives)
 	if t.shed(archivesWant); t.cfg.Loop.Ticks()%trimTicks != 0 {
 		return
 	}
@@ -87,10 +88,10 @@ func (t *Trimmer) Tick(childrenWant func() uint64, archivesWant uint64) {
 		return
 	}
 	t.measure()
-	wanted := t.wantedFrom(min(childrenWant(), archivesWant))
+	wanted := t.wantedFrom(childrenWant())
 	for len(t.milestones) > 1 {
 		m, after := t.milestones[0], t.kept()
-		if m.index > t.keeper.Snapshots.onDisk.Index || after < t.least() || m.index > wanted && after < t.most() {
+		if m.index > min(t.keeper.Snapshots.onDisk.Index, archivesWant) || after < t.least() || m.index > wanted && after < t.most() {
 			return
 		}
 		t.cfg.Log.Trim(m.index)
