@@ -26,7 +26,9 @@ var screenshots = flag.String("screenshots", "", "a folder in which to keep pict
 
 // TestTools runs the stories that need more than Go. .ci/run installs what they need.
 func TestTools(t *testing.T) {
-	browsing := map[string]func(*testscript.TestScript, bool, []string){"browse": browse, "sees": sees, "uncut": uncut, "click": click, "type": typeIn, "screenshot": screenshot}
+	browsing := map[string]func(*testscript.TestScript, bool, []string){
+		"browse": browse, "sees": sees, "uncut": uncut, "click": click, "type": typeIn, "screenshot": screenshot, "withhold": withhold, "hide": hide,
+	}
 	story.Run(t, testscript.Params{Dir: "testdata/tools", Cmds: browsing, Setup: func(env *testscript.Env) error {
 		env.Values[browserKey{}] = new(browser)
 		return nil
@@ -104,6 +106,19 @@ func uncut(ts *testscript.TestScript, _ bool, args []string) {
 	}
 }
 
+// withhold PATTERN leaves the page's requests for such paths unanswered for ever.
+func withhold(ts *testscript.TestScript, _ bool, args []string) {
+	_, err := chromedp.Run(browserOf(ts).tab, chromedp.Evaluate[bool](
+		fmt.Sprintf(`{ const ask = fetch; fetch = (path, options) => RegExp(%q).test(path) ? new Promise(() => {}) : ask(path, options); true }`, args[0])))
+	ts.Check(err)
+}
+
+// hide has the page take itself for a tab in the background.
+func hide(ts *testscript.TestScript, _ bool, _ []string) {
+	_, err := chromedp.Run(browserOf(ts).tab, chromedp.Evaluate[bool](`Object.defineProperty(document, "hidden", { value: true }).hidden`))
+	ts.Check(err)
+}
+
 // click SELECTOR clicks.
 func click(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(chromedp.Do(browserOf(ts).tab, chromedp.Click(args[0])))
@@ -138,6 +153,7 @@ func screenshot(ts *testscript.TestScript, _ bool, args []string) {
 		if fits, err := chromedp.Run(tab, chromedp.Evaluate[bool](`document.documentElement.scrollWidth <= innerWidth`)); !fits {
 			ts.Fatalf("the page is wider than %d pixels (%v)", look.width, err)
 		}
+		uncut(ts, false, []string{"#figures dd"})
 	}
 	ts.Check(chromedp.Do(tab, chromedp.EmulateViewport(1280, 720)))
 }

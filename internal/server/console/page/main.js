@@ -9,9 +9,13 @@ import { showRehearsal, showUpgrade, showVersions } from "./upgrades.js";
 
 const remembered = 600; // seconds
 const overlap = 4; // seconds that are asked for again, in case a replica was late
+const overdue = 3; // seconds. A survey ends within two, whoever is silent
+const hiddenEvery = 10; // seconds between the surveys of a tab in the background, which shows only its title
 
 const view = { span: 60, end: 0, pointer: -1, seconds: new Map(), marks: [] };
-const history = { versions: [], asOf: "", jobs: [], migrating: new Map(), progress: [], observers: new Map(), span: 0, askedAt: 0 };
+const history = { versions: [], asOf: "", jobs: [], plan: undefined, reading: null, migrating: new Map(), progress: [], observers: new Map(), span: 0, askedAt: 0 };
+
+const pause = (time) => new Promise((resolve) => setTimeout(resolve, 1000 * time));
 
 async function get(path) {
   const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(10_000) });
@@ -52,13 +56,24 @@ async function readVersions(lead) {
 
 // So does the list of jobs. The status has the latest, which is the only one that can change.
 async function readJobs({ job }) {
-  if (!job) return [];
-  if (!history.jobs.some((j) => j.id === job.id)) history.jobs = await get("v1/jobs").then((list) => list.jobs, () => history.jobs);
-  return [...history.jobs.filter((j) => j.index < job.index), job];
+  if (job && !history.jobs.some((j) => j.id === job.id)) history.jobs = await get("v1/jobs").then((list) => list.jobs, () => history.jobs);
 }
 
+async function readPlan() {
+  history.plan = await get("v1/rehearsal").catch(() => undefined);
+}
+
+// readAgreed waits only a moment for what takes a majority, so that a stopped cluster is shown at once. A later refresh shows what came late.
+function readAgreed(lead) {
+  history.reading ??= Promise.all([readVersions(lead), readJobs(lead), readPlan()]).finally(() => (history.reading = null));
+  return Promise.race([history.reading, pause(0.5)]);
+}
+
+// conversionOf leaves out the sweeps of a job and of a drop, which their own cards show.
+const conversionOf = ({ migration }) => (migration?.doing && !migration.doing.startsWith("migrating") ? undefined : migration);
+
 // followMigration marks the upgrades, and returns the records converted each second of late.
-function followMigration({ migration }, now) {
+function followMigration(migration, now) {
   if (migration) history.migrating.set(migration.version, now);
   view.marks = history.versions.filter((v) => v.activated_at).map((v) => ({
     at: seconds(v.activated_at), until: Math.max(history.migrating.get(v.version) ?? 0, seconds(v.activated_at)),
@@ -71,12 +86,12 @@ function followMigration({ migration }, now) {
 
 function showFigures(lead, last) {
   const active = history.versions.find((v) => v.version === lead.version);
-  const records = Object.values(lead.layouts ?? {}).reduce((a, b) => a + b, 0);
+  const records = lead.tables?.find((t) => t.name === "record");
   const figures = [
     ["Rules", active ? `${active.name} ${active.label}` : "–", lead.version ? `version ${lead.version}${active ? `, layout ${active.layout}` : ""}` : "not loaded"],
     ["Calls a second", count(last?.answered ?? 0), `${count(last?.declined ?? 0)} declined, ${count(last?.failed ?? 0)} failed, ${count(last?.refused ?? 0)} refused`],
     ["Wait, p99", last?.answered ? wait(last.p99_ms) : "–", last?.answered ? `median ${wait(last.p50_ms)}` : "no calls"],
-    ["Records", count(records), bytes(lead.quotas?.find((q) => q.name === "records")?.used_bytes ?? 0)],
+    records ? ["Records", count(records.rows), bytes(lead.quotas?.find((q) => q.name === "records")?.used_bytes ?? 0)] : ["Records", "–", "not loaded"],
     ["Index", count(lead.index), lead.leader ? `${lead.leader} leads term ${lead.term}` : `no leader in term ${lead.term}`],
   ];
   show("figures", figures.map(([name, value, note]) => h("div", h("dt.faint", name), h("dd.value", value), h("dd.faint", note))));
@@ -94,13 +109,15 @@ async function refresh() {
   const { span } = view;
   const asked = Date.now() / 1000;
   const wanted = Math.ceil(span > history.span ? span : Math.min(Math.abs(asked - history.askedAt), span)) + overlap;
-  const [survey, plan] = await Promise.all([get(`v1/survey?seconds=${wanted}`), get("v1/rehearsal").catch(() => undefined)]);
+  const late = setTimeout(showStale, 1000 * overdue, `it has been silent for ${overdue} s`);
+  const survey = await get(`v1/survey?seconds=${wanted}`).finally(() => clearTimeout(late));
   const lead = leadOf(survey.replicas);
   const now = seconds(lead.time) || asked; // A replica that has heard no majority knows no time.
   Object.assign(history, { span, askedAt: asked });
   const members = withLostObservers(survey.replicas, now);
-  await readVersions(lead);
-  const jobs = await readJobs(lead);
+  await readAgreed(lead);
+  const jobs = lead.job ? [...history.jobs.filter((j) => j.index < lead.job.index), lead.job] : [];
+  const migration = conversionOf(lead);
   remember(survey, now);
   const last = view.seconds.get(view.end);
   showVerdict(members);
@@ -108,8 +125,8 @@ async function refresh() {
   showFigures(lead, last);
   showQuotas(lead);
   showEntries(lead, jobs);
-  showUpgrade(lead, followMigration(lead, now));
-  showRehearsal(plan);
+  showUpgrade({ ...lead, migration }, followMigration(migration, now));
+  showRehearsal(history.plan);
   showSites(members, lead, last?.answered ?? 0);
   showDeclines(members);
   showFailures(view);
@@ -117,20 +134,21 @@ async function refresh() {
   showVersions(history.versions);
   drawCharts(view);
   show("source", `Seen from ${members[0].name} at ${clock(now)} UTC`);
+  document.body.classList.remove("stale");
+}
+
+function showStale(why) {
+  document.body.classList.add("stale");
+  document.title = "Rulebook: No connection";
+  show("verdict", pill("bad", "No connection"));
+  show("margin");
+  show("notices", notice("bad", "This page is out of date", `its replica does not answer: ${why}`,
+    "It keeps trying. The cluster may well be serving, so open another replica's console."));
 }
 
 async function keepRefreshing() {
-  const next = new Promise((resolve) => setTimeout(resolve, 1000));
-  try {
-    if (!document.hidden) await refresh();
-    document.body.classList.remove("stale");
-  } catch (error) {
-    document.body.classList.add("stale");
-    show("verdict", pill("bad", "No connection"));
-    show("margin");
-    show("notices", notice("bad", "This page is out of date", `its replica does not answer: ${error.message}`,
-      "It keeps trying. The cluster may well be serving, so open another replica's console."));
-  }
+  const next = pause(1);
+  if (!document.hidden || Math.abs(Date.now() / 1000 - history.askedAt) > hiddenEvery) await refresh().catch((error) => showStale(error.message));
   next.then(keepRefreshing);
 }
 

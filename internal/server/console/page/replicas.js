@@ -38,13 +38,17 @@ function restartNotice({ margin }) {
 
 export function showVerdict(members) {
   const serving = members.filter(serves).length;
+  const lead = leadOf(members);
+  // The lead gave its status before the survey had given up on a silent voter.
+  const countsOnSilent = members.some((m) => !m.status && lead.margin?.counted?.[m.name]);
   const [tone, words] =
     serving === 0 ? ["bad", "Not serving"]
+    : lead.margin?.disks_full ? ["bad", "Not serving: the disks are full"]
     : serving < members.length ? ["warn", `${serving} of ${members.length} replicas serving`]
     : members.some((m) => toneOf(m) !== "good") ? ["warn", "Serving, with alarms"]
     : ["good", serving === 1 ? "Serving" : `All ${serving} replicas serving`];
   show("verdict", h(`span.pill.dot.${tone}`, words));
-  show("margin", spare(leadOf(members)));
+  show("margin", !countsOnSilent && spare(lead));
   document.title = tone === "good" ? "Rulebook" : `Rulebook: ${words}`;
 }
 
@@ -96,12 +100,13 @@ function lag({ status }, lead, rate) {
 
 // agreement compares a replica's digest with the lead's. Voters do that themselves, at every digest.
 function agreement({ name, status, voter }, lead, members) {
+  const compared = (p) => (p.digests === "agreed" && !p.digest_index ? "not compared" : p.digests); // All begin alike.
   if (!status?.version || !status.digest.value) return "not compared";
-  if (name === lead.name) return lead.peers?.some((p) => p.digests === "agreed") ? "agreed" : "not compared";
+  if (name === lead.name) return lead.peers?.some((p) => compared(p) === "agreed") ? "agreed" : "not compared";
   const peer = voter && lead.peers?.find((p) => p.name === name);
-  if (peer) return peer.digests;
+  if (peer) return compared(peer);
   const alike = members.find((m) => m.voter && m.name !== name && serves(m) && m.status.digest.index === status.digest.index);
-  return !alike ? "not compared" : alike.status.digest.value === status.digest.value ? "agreed" : "differs";
+  return !alike || !status.digest.index ? "not compared" : alike.status.digest.value === status.digest.value ? "agreed" : "differs";
 }
 
 function role({ status }) {

@@ -24,7 +24,7 @@ function migrating(m, pace) {
   return h("div.part",
     row(h("b", m.doing ? capital(m.doing) : `Layout ${m.from_layout} to ${m.to_layout}`), h("b", `${Math.floor(100 * share)}%`)),
     bar(m.paused || m.stuck ? "warn" : "change", share),
-    row(`${count(m.converted)} of ${some(m.total, "record")}`,
+    row(`${count(m.converted)} of ${some(m.total, "key")}`,
       m.stuck ? toned("warn", `${count(m.stuck)} stuck`) : !m.paused && pace > 0 && faint(`about ${span(left / pace)} left`)));
 }
 
