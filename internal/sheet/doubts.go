@@ -5,26 +5,57 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"example.com/rulebook/internal/schema"
 )
 
 // These checks refuse rows that are well formed, but that the rest of their file shows to be meant otherwise.
 
-// checkTitle refuses an early row that would do as the header, unless the header is spelled just as CSV writes it.
+// checkTitle refuses an early row that would do as the header, unless one of its cells is marked as text.
 func (h *header) checkTitle(lines []line, row *schema.Type) error {
+	// A heading is no number or bool, so only a row of strings could pass for data. Otherwise this only words the refusal.
 	written := append([]string{plainHeading(h.headings[h.key])}, fieldNames(row)...)
-	if len(lines) == 0 || len(row.Fields) == 0 || slices.Equal(h.headings, written) {
+	if len(row.Fields) == 0 || !allText(row) && slices.Equal(h.headings, written) {
 		return nil
 	}
-	// A heading is no number or bool, so further down only a row of strings could pass for data.
-	allText := !slices.ContainsFunc(row.Fields, func(f schema.Field) bool { return f.Type.Kind != schema.String })
 	for i, l := range lines[:min(len(lines), headerWithin)] {
-		if i == 0 && h.fieldsAreNamedIn(l.cells) || allText && h.fieldsAreNamedIn(l.cells[h.key+1:]) {
-			return fmt.Errorf("row %d: it names the columns, as row %d does; remove the one that is not the header", l.number, h.at)
+		marked := slices.ContainsFunc(l.written, func(cell string) bool { return strings.Contains(cell, `="`) })
+		if !marked && (i == 0 && h.fieldsAreNamedIn(l.cells) || allText(row) && h.fieldsAreNamedIn(l.cells[h.key+1:])) {
+			return fmt.Errorf(`row %d: it names the columns, as row %d does; remove the one that is not the header, or write ="%s" if it is data`, l.number, h.at, row.Fields[0].Name)
 		}
 	}
 	return nil
+}
+
+// checkAbove refuses a row above the header that would do as data, as after a sort of the whole file.
+// It is a title's if its key is unlike all the others, or if an empty row comes just before the header.
+func (h *header) checkAbove(file string, lines []line, row *schema.Type) (refusal error) {
+	g, last := &grid{rest: file, separator: h.separator}, 0
+	for cells, _ := g.next(); g.number < h.at; cells, _ = g.next() {
+		last = g.number
+		key := cellAt(cells, h.key)
+		if refusal != nil || key == "" || len(cells) > h.width || slices.ContainsFunc(h.columns, func(column int) bool { return column >= len(cells) }) {
+			continue
+		}
+		alike := len(lines) == 0 || allDigits(key) && len(row.Fields) > 0 || slices.ContainsFunc(lines, func(l line) bool { return formOf(l.key) == formOf(key) })
+		if alike && h.packLines([]line{{cells: cells}}, row) == nil {
+			refusal = fmt.Errorf("row %d: it would do as data, but lies above the header, in row %d; move the header to the top, or put an empty row below the title", g.number, h.at)
+		}
+	}
+	if last < h.at-1 {
+		return nil
+	}
+	return refusal
+}
+
+// formOf says whether a key has capitals, small letters, spaces and colons.
+func formOf(key string) [4]bool {
+	return [...]bool{strings.ContainsFunc(key, unicode.IsUpper), strings.ContainsFunc(key, unicode.IsLower), strings.Contains(key, " "), strings.Contains(key, ":")}
+}
+
+func allText(row *schema.Type) bool {
+	return !slices.ContainsFunc(row.Fields, func(f schema.Field) bool { return f.Type.Kind != schema.String })
 }
 
 // checkSums refuses a row that sums up those above it: one among the last, or one among keys of digits.
@@ -54,7 +85,7 @@ var (
 func namesSum(key string) bool { return !allDigits(key) && sumForm.MatchString(fold(key)) }
 
 // checkCommas refuses a row in which a decimal comma may have put a number's fraction into the text beside it, as in 44,0,5.
-// That is likely if other rows leave out their last cells, or if the number is 0 and only zeros have digits beside them.
+// That is likely if other rows leave out their last cells, if the number is 0 and only zeros have digits beside them, or if words belong beside it.
 func (h *header) checkCommas(lines []line, row *schema.Type) error {
 	if h.separator != ',' {
 		return nil
@@ -80,14 +111,23 @@ func (h *header) checkCommas(lines []line, row *schema.Type) error {
 			}
 		}
 		onlyZeros := !slices.ContainsFunc(lines, func(l line) bool { return allDigits(cellAt(l.written, column+1)) && l.cells[column] != "0" })
-		if len(split) == len(lines) && row.Fields[slices.Index(h.columns, column)].Type.Kind != schema.Float64 {
+		takesFractions := row.Fields[slices.Index(h.columns, column)].Type.Kind == schema.Float64
+		if len(split) == len(lines) && !takesFractions {
 			onlyZeros = false // Neither the type nor another row suggests a fraction.
 		}
+		forWords := proseHeading.MatchString(fold(cellAt(h.headings, column+1))) || takesFractions && columnHas(lines, column+1, unicode.IsLetter)
+		hasPoints := columnHas(lines, column, func(r rune) bool { return r == '.' })
 		for _, l := range split {
-			if onlyZeros || len(l.written) > shortest {
+			if onlyZeros || forWords && !hasPoints || len(l.written) > shortest {
 				return fmt.Errorf(`row %d: %s,%s may be one number; write "%[2]s,%[3]s" if it is, and %[2]s,"%[3]s" if it is two cells`, l.number, l.cells[column], l.cells[column+1])
 			}
 		}
 	}
 	return nil
+}
+
+var proseHeading = regexp.MustCompile(`^(note|comment|remark|description)s?$`)
+
+func columnHas(lines []line, column int, character func(rune) bool) bool {
+	return slices.ContainsFunc(lines, func(l line) bool { return strings.ContainsFunc(cellAt(l.cells, column), character) })
 }

@@ -27,7 +27,8 @@ type line struct {
 // Read makes a sheet from the text of a CSV file, and returns the headings of the columns that it left out.
 // docs/sheets.md says which forms it takes. It guesses at none: an error names the row and the cause.
 func Read(file []byte, row *schema.Type) (s *Sheet, unused []string, err error) {
-	h, err := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(file)), row)
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(file))
+	h, err := findHeader(text, row)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -37,7 +38,7 @@ func Read(file []byte, row *schema.Type) (s *Sheet, unused []string, err error) 
 	}
 	lines, err := h.readLines()
 	if err == nil {
-		err = cmp.Or(h.checkTitle(lines, row), checkSums(lines), h.checkCommas(lines, row))
+		err = cmp.Or(h.checkTitle(lines, row), h.checkAbove(text, lines, row), checkSums(lines), h.checkCommas(lines, row))
 	}
 	if err == nil {
 		err = h.packLines(lines, row)

@@ -20,8 +20,12 @@ func (s *Sheet) CSV() []byte {
 	file := bytes.NewBufferString(byteOrderMark)
 	w := csv.NewWriter(file)
 	texts := []string{shield(s.KeyColumn)}
+	var folded []string
 	for _, f := range s.Row.Fields {
 		texts = append(texts, shield(f.Name))
+		if allText(s.Row) {
+			folded = append(folded, fold(f.Name))
+		}
 	}
 	keyField := findHeading(fieldNames(s.Row), s.KeyColumn)
 	write := func() {
@@ -39,8 +43,13 @@ func (s *Sheet) CSV() []byte {
 			} else if n, _ := splitNumber(texts[1+i]); n.doubtful {
 				texts[1+i] += "0"
 			}
-			if f.Type.Kind == schema.String && allDigits(texts[1+i]) && slices.Contains(texts[1:1+i], "0") { // or it might be that number's fraction
+			if f.Type.Kind == schema.String && allDigits(texts[1+i]) && (slices.Contains(texts[1:1+i], "0") || s.mayHoldFractions(i)) {
 				texts[1+i] = "'" + texts[1+i]
+			}
+		}
+		for i, text := range texts {
+			if slices.Contains(folded, fold(unshield(text))) { // or the row might be the header
+				texts[i] = `="` + unshield(text) + `"`
 			}
 		}
 		write()
@@ -50,6 +59,12 @@ func (s *Sheet) CSV() []byte {
 		return plain
 	}
 	return file.Bytes()
+}
+
+// mayHoldFractions reports whether Read might take digits in a field for the fraction of a number before it.
+func (s *Sheet) mayHoldFractions(field int) bool {
+	return proseHeading.MatchString(fold(s.Row.Fields[field].Name)) ||
+		slices.ContainsFunc(s.Row.Fields[:field], func(f schema.Field) bool { return f.Type.Kind == schema.Float64 })
 }
 
 // sumsFirst yields the rows in order, but begins with those that Read would take for a footer.
