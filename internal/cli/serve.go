@@ -19,6 +19,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/size"
 )
@@ -91,7 +92,7 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 		debug.SetMemoryLimit(max(status.HeapOf(size.Memory()), min(512<<20, size.Memory()/2))) // the rest is the state's
 	}
 	config.Log = config.Log.With("replica", config.Who().Name)
-	var restartedAt time.Time
+	var restartedAt, warnedAt time.Time
 	for {
 		switch err := serveOnce(ctx, host, monitor, config); {
 		case err == errRestart:
@@ -99,6 +100,16 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 		case errors.Is(err, syscall.EADDRINUSE) && time.Since(restartedAt) < portsFreeWithin:
 			config.Log.Info("waiting for its own port to come free")
 			time.Sleep(pollEvery)
+		case storage.IsFull(err):
+			if time.Since(warnedAt) > time.Minute {
+				config.Log.Error("the disk is too full to start on. Free some bytes or inodes, and the replica will start by itself", "error", err)
+				warnedAt = time.Now()
+			}
+			select {
+			case <-ctx.Done():
+				return nil
+			case restartedAt = <-time.After(time.Second):
+			}
 		default:
 			return err
 		}

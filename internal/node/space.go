@@ -44,17 +44,18 @@ func (n *Node) watchDisk(ctx context.Context, last status.Disk) {
 		case <-time.After(wait):
 		}
 		snapshot := n.disk.Snapshot().Index
-		space := n.disk.Space()
-		// A file that is being removed may be neither listed nor free yet, so a loss of room must show twice.
-		doubtful := space.Room() < last.Room()-last.Stretch()/8
-		if last, wait = space, shortestGap; doubtful || snapshot != n.disk.Snapshot().Index {
+		measured := n.disk.Space()
+		space := confirmed(measured, last)
+		if last, wait = measured, shortestGap; snapshot != n.disk.Snapshot().Index {
 			continue
 		}
 		n.events.put(func() { n.replica.NoteSpace(space, snapshot) })
 		switch {
 		case !errors.Is(n.disk.Failure(), consensus.ErrFull):
 			n.disk.KeepReserve(space)
-			wait = untilFilled(space.Free)
+			if space == measured {
+				wait = untilFilled(space.Free)
+			}
 		case n.world.Elapsed() > roomEvery && n.disk.HasRoomAgain():
 			n.log.Warn("the disk has room again, so the replica starts afresh from what that holds")
 			n.restartAfter(func() error { return nil })()
@@ -63,6 +64,14 @@ func (n *Node) watchDisk(ctx context.Context, last status.Disk) {
 			wait = roomEvery
 		}
 	}
+}
+
+// confirmed leaves out of a measurement a great loss of room that the last did not show. A file that is being removed may be neither listed nor free yet.
+func confirmed(space, last status.Disk) status.Disk {
+	if lost := last.Room() - space.Room(); lost > last.Stretch()/8 {
+		space.Free += lost
+	}
+	return space
 }
 
 // NeedsRestart reports whether the log has failed in a way that only a new start can mend.

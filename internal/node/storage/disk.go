@@ -32,6 +32,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/size"
@@ -71,6 +72,9 @@ type Disk struct {
 
 	waiting *waitingFS
 	volume  atomic.Pointer[string] // nil once the log has had a batch
+
+	measured   atomic.Pointer[status.Disk] // when the volume last said how full it is
+	unmeasured atomic.Bool
 
 	writePace, transferPace pacer
 }
@@ -188,7 +192,7 @@ func recoverLog(root folder, log *slog.Logger, tableSize int) (*batchLog, error)
 	}
 	if found {
 		l, err := openLog(root, log, tableSize)
-		if isFull(err) {
+		if IsFull(err) {
 			return openFullLog(root, log, tableSize, err)
 		}
 		if !errors.Is(err, ErrDamaged) {

@@ -16,8 +16,8 @@ const reserveName, probeName = "reserve", "probe"
 // errNoRoom ends a snapshot before it makes a write to the log fail.
 var errNoRoom = fmt.Errorf("the rest of the disk is left to the log: %w", syscall.ENOSPC)
 
-// isFull reports whether an error says only that the disk had no room.
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// IsFull reports whether an error says only that the disk had no room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func asFull(err error) error {
 	if errors.Is(err, consensus.ErrFull) {
@@ -27,14 +27,15 @@ func asFull(err error) error {
 }
 
 // volume returns the size and the free space of the folder's volume, or zeros if that does not say.
-func (f folder) volume() status.Disk {
-	usage, _ := f.fs.GetDiskUsage(f.path)
-	return status.Disk{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes)}
+func (f folder) volume() (status.Disk, error) {
+	usage, err := f.fs.GetDiskUsage(f.path)
+	return status.Disk{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes)}, err
 }
 
 // takes reports whether so many more bytes would still leave the volume's floor free.
+// If that is unknown they are tried, since only a snapshot lets the log shrink.
 func (f folder) takes(bytes int64) bool {
-	v := f.volume()
+	v, _ := f.volume()
 	return v.Total == 0 || v.Free-bytes >= v.Floor()
 }
 
@@ -58,22 +59,44 @@ func allocated(info fs.FileInfo) int64 {
 }
 
 // Space measures the disk. It leaves out the state, which only the replica knows.
+// While the volume cannot be measured, the replica is taken to have the room that it last had.
 func (d *Disk) Space() status.Disk {
 	latest, _ := d.LatestSnapshot()
 	log, passing := d.log.dir.bytes(), d.shelf.dir.bytes()-latest.Size
-	space := d.root.volume()
-	space.Snapshot, space.Log = latest.Size, log
-	space.Free += max(passing, 0)
-	if found, _ := d.root.has(reserveName); found {
-		space.Reserve = space.Slack()
+	space, err := d.root.volume()
+	if failed := err != nil; d.unmeasured.Swap(failed) != failed && failed {
+		d.waiting.log.Warn("cannot measure the volume, so other files may fill it unnoticed", "error", err)
+	}
+	last := d.measured.Load()
+	stale := space.Total == 0 && last != nil
+	if stale {
+		space.Total = last.Total
+	}
+	space.Snapshot, space.Log, space.Reserve = latest.Size, log, d.root.reserved(space.Slack())
+	if stale {
+		space.Free = max(last.Room()-space.Room(), 0)
+	} else if space.Free += max(passing, 0); space.Total > 0 {
+		d.measured.Store(new(space))
 	}
 	return space
+}
+
+// reserved returns how much of some bytes the reserve holds. They lie beyond its end, so a copy of the file has none.
+func (f folder) reserved(bytes int64) int64 {
+	info, err := f.fs.Stat(f.file(reserveName))
+	if err != nil {
+		return 0
+	}
+	if _, hasBlocks := info.Sys().(*syscall.Stat_t); hasBlocks {
+		return min(allocated(info), bytes)
+	}
+	return bytes
 }
 
 // KeepReserve sets the reserve aside, if there is room to spare. It waits until the log is
 // that large itself: a replica with less has nothing to shed, and would only fill the disk again.
 func (d *Disk) KeepReserve(space status.Disk) {
-	if space.Total == 0 || space.Reserve > 0 || space.Log < space.Slack() || !d.root.takes(space.Slack()) {
+	if space.Total == 0 || space.Reserve >= space.Slack() || space.Log < space.Slack() || !d.root.takes(space.Slack()) {
 		return
 	}
 	file, err := d.root.create(reserveName)
@@ -105,6 +128,7 @@ func (d *Disk) HasRoomAgain() bool {
 		return false
 	}
 	defer d.root.remove(probeName)
-	_, err = file.Write(make([]byte, max(d.root.volume().Floor()/2, bulkUnit)))
+	volume, _ := d.root.volume()
+	_, err = file.Write(make([]byte, max(volume.Floor()/2, bulkUnit)))
 	return errors.Join(err, file.Sync(), file.Close()) == nil
 }

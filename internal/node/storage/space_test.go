@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -124,4 +125,45 @@ func TestTheReserveIsKeptForAStartOrASnapshotOnAFullDisk(t *testing.T) {
 	fs.free.Store(500 << 20)
 	mustReserve(0)
 	check(t, d.Close())
+}
+
+func TestACopiedReserveIsMadeAgain(t *testing.T) {
+	dir := t.TempDir()
+	d, err := open(vfs.Default, dir, testID, nil, tinyTable)
+	check(t, err)
+	defer d.Close()
+	check(t, d.root.write(reserveName, nil))
+	space := d.Space()
+	if space.Reserve != 0 {
+		t.Errorf("an empty file counts as %d bytes", space.Reserve)
+	}
+	space.Log = space.Slack()
+	if d.KeepReserve(space); runtime.GOOS == "linux" && d.Space().Reserve != space.Slack() {
+		t.Errorf("the reserve is %d bytes", d.Space().Reserve)
+	}
+}
+
+type unmeasurable struct {
+	sized
+	fails atomic.Bool
+}
+
+func (u *unmeasurable) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if u.fails.Load() {
+		return vfs.DiskUsage{}, syscall.EIO
+	}
+	return u.sized.GetDiskUsage(path)
+}
+
+func TestAVolumeThatCannotBeMeasuredKeepsItsRoom(t *testing.T) {
+	fs := &unmeasurable{sized: sized{filling{FS: vfs.NewMem()}}}
+	fs.free.Store(100 << 20)
+	d := openTiny(t, fs)
+	defer d.Close()
+	before := d.Space()
+	fs.fails.Store(true)
+	writeState(t, d, 1, 100_000)
+	if after := d.Space(); after.Total != before.Total || after.Room() != before.Room() || after.Snapshot == 0 {
+		t.Errorf("the disk was %+v, and is %+v", before, after)
+	}
 }

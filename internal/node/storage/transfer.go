@@ -119,7 +119,7 @@ func (s *shelf) fetchFrom(ctx context.Context, stream io.ReadWriter, order uint6
 	snapshot, err := s.fetch(ctx, &patientStream{stream, stallLimit}, order)
 	if errors.Is(err, ErrDamaged) {
 		err = fmt.Errorf("the transfer broke off (%s)", strings.TrimPrefix(err.Error(), ErrDamaged.Error()+": "))
-	} else if isFull(err) {
+	} else if IsFull(err) {
 		err = asFull(err)
 	}
 	if err != nil {
