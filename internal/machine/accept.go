@@ -27,7 +27,7 @@ func (m *Machine) suspect(d *draft) bool {
 	case d.admitted && !(inTurn{m}).admits(d):
 		return true
 	}
-	return d.called && (!m.stands(&d.execution) || m.table.Crowded(d.accesses) != nil)
+	return d.called && (!m.stands(&d.execution) || !m.batchHasRoom(&d.execution) || m.table.Crowded(d.accesses) != nil)
 }
 
 // Turns returns how many commands have been suspects, or were never decided ahead. It is no part of the state.
@@ -68,6 +68,8 @@ func (m inTurn) call(d *draft) error {
 	if key := m.table.Crowded(d.accesses); key != nil {
 		d.execution = execution{}
 		d.refuse(protocol.KeyCollides, "the key %.64q hashes like %d others, which only keys that were chosen to collide do; use another", key, table.MaxCrowd)
+	} else if !m.batchHasRoom(&d.execution) {
+		d.refuseForBatch()
 	}
 	return nil
 }
@@ -117,6 +119,7 @@ func (m *Machine) acceptCall(o *order, e *execution) error {
 		m.yields.wake.add(int(e.steps), 1)
 	}
 	m.table.Accept(e.accesses, &m.undo.records)
+	m.undo.replaced += e.replaces
 	m.dropStuck(e.accesses)
 	if e.jobFailures > 0 {
 		m.countJobFailures(e.jobFailures)

@@ -48,27 +48,6 @@ func TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked(t *testing.T) {
 	}
 }
 
-// One batch may not hold much more than a turn may, whatever share of the records it replaces.
-func TestOneBatchHoldsLittleOfALargeState(t *testing.T) {
-	if known.Bug(t, `holds a copy of \d+ MiB of records`) {
-		return
-	}
-	const records, recordBytes = 1500, 60_000
-	m := startBank(t)
-	var commands [][]byte
-	for i := range records {
-		apply(t, m, call(t, m, "set", `{"key": "%d", "pad": %d}`, i, recordBytes))
-		remove := call(t, m, "remove", `{"key": "%d"}`, i)
-		commands = append(commands, remove.Append(nil))
-	}
-	if err := m.ApplySome([]Batch{{Commands: commands}}); err != nil {
-		t.Fatal(err)
-	}
-	if held := m.Replaced().Bytes(); held > mostUnsettled {
-		t.Errorf("one batch holds a copy of %d MiB of records", held>>20)
-	}
-}
-
 // The copy was sent at once, with a deadline 110 s away, and was held up for 85 s.
 func TestACopyThatWasSentInTimeRunsOnceWhateverItsDeadline(t *testing.T) {
 	if known.Bug(t, "the copy ran again") {

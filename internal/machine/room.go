@@ -1,29 +1,63 @@
 package machine
 
 import (
+	"slices"
+
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
 )
 
 // This file says what becomes of a call whose steps would overdraw the quota too far.
 
 // fitSteps refuses such a call, and drops its steps. Nothing may rest on a step that is not stored, since a repair could change it.
-func (tx *transaction) fitSteps(room int64) {
+// An error is the host's trouble.
+func (w *worker) fitSteps(o *order, overlay *table.Overlay, room int64) error {
+	tx := &w.tx
 	if tx.converted == 0 || tx.stepsFit(room) {
-		return
+		return nil
 	}
 	catchingUp := tx.outcome == Refused && tx.reason == protocol.CatchingUp
 	if !release.AnswersRestOnStoredSteps.At(tx.upgrades.level) {
 		tx.dropSteps(func(r *touched) bool { return !r.written || tx.outcome != OK })
 		if !tx.wake && !catchingUp && tx.stepsFit(room) {
-			return
+			return nil
 		}
 	} else if catchingUp && !tx.wake && !tx.readOnly {
-		return // It may be a delete, which makes room, and could never reach its key if each try began afresh.
+		// A delete keeps its steps, since it could never reach its key if each try began afresh.
+		if deletes, err := w.wouldMakeRoom(o, overlay, room); err != nil {
+			return err
+		} else if deletes {
+			return w.attempt(o, overlay, room, tx.execution)
+		}
 	}
 	*tx.execution = execution{wake: tx.wake, steps: tx.steps}
 	tx.refuseForNow(protocol.StateFull, "%s", tx.upgrades.whyOverdrawn())
 	tx.dropSteps(func(*touched) bool { return true })
+	return nil
+}
+
+// wouldMakeRoom runs a call as if its keys had caught up, and reports whether it then takes away what their steps have added.
+func (w *worker) wouldMakeRoom(o *order, overlay *table.Overlay, room int64) (bool, error) {
+	tx := &w.tx
+	tx.hasty = true
+	err := w.attempt(o, overlay, room, tx.execution)
+	tx.hasty = false
+	unknown := slices.ContainsFunc(tx.touched, func(r touched) bool { return tx.unreadable(&r) && !r.Empty() })
+	return tx.outcome == OK && !unknown && tx.stepsFit(room), err
+}
+
+// passOverSteps lets a hasty call use an entry that is catching up. Rows in an old layout read as blank ones.
+func (tx *transaction) passOverSteps(r *touched) {
+	if r.stopped = nil; tx.unreadable(r) {
+		for i := range r.Rows {
+			r.Rows[i].Value = nil
+		}
+	}
+}
+
+func (tx *transaction) unreadable(r *touched) bool {
+	return r.size > 0 && r.stamp != tx.upgrades.registry.Stamp && tx.upgrades.converting()
 }
 
 func (tx *transaction) stepsFit(room int64) bool {

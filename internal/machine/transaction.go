@@ -30,6 +30,7 @@ type transaction struct {
 	touched []touched
 	byKey   map[string]int // positions of the touched entries after the first few
 	encoded []byte
+	hasty   bool      // it is only a trial: see wouldMakeRoom
 	stored  entry.Log // of the steps that were, and the call's events
 	// These are in bytes of Limits.StateBytes.
 	growth, converted int64 // by the call's own writes, and by steps
@@ -152,6 +153,9 @@ func (tx *transaction) open(key []byte, how use) (*working, error) {
 	r, err := tx.touch(key)
 	if err != nil {
 		return nil, err
+	}
+	if tx.hasty && r.stopped == errCatchingUp {
+		tx.passOverSteps(r)
 	}
 	if stuck, ok := r.stopped.(*stuckError); ok {
 		if tx.useStuck(r, stuck, how) {

@@ -153,6 +153,12 @@ const (
 	JobsMarkFailures Behaviour = 5
 )
 
+// Level 5: memory.
+const (
+	// BatchesHaveAnAllowance refuses the calls of a batch that has replaced 64 MiB of records, since every replica must keep those until it is final.
+	BatchesHaveAnAllowance Behaviour = 5
+)
+
 // Level 5: files of calls.
 const (
 	// Claims lets a ping tie an id to a number, as a file's key is tied to its calls. Before, it only asks for a position.

@@ -11,4 +11,4 @@ The refusal no longer blames a conversion.
 
 **Test.** `step-x-quota.txt`.
 
-**Cost.** Such calls can take the records further past their quota, by at most what their own keys may hold.
+**Cost.** Any write could then take the records past their quota, until [a later fix](catching-up-outgrows-the-quota.md) kept that to deletes.

@@ -1,0 +1,15 @@
+# Any write that was catching up stored its steps beyond the quota's overdraft
+
+**Found by** the model that [let deletes catch up](full-quota-locks-a-key-whose-timer-repeats.md), as that fix's cost.
+
+**How it showed.** With the quota overdrawn, a payment to a key with thousands of timers due grew that key, and the disks' ceiling did not stop it.
+
+**Cause.** Nobody could know that a call was a delete until it had read its key, so every writing method was let through.
+
+**Fix.** Such a call is first tried as if its keys had caught up, and that trial is thrown away. Its steps are stored only if it then takes away what they add. Otherwise it gets `state_full`.
+
+**Test.** `step-x-quota.txt`.
+
+**Cost.** Such a call runs up to three times. A delete that is never sent again leaves its one key grown.
+
+**Why a read is still refused.** It could be answered from steps that are dropped, but [a repair then takes the answer back](read-under-a-full-quota-is-taken-back-by-a-repair.md). To store them, or even a note of whose code they had, lets reads grow the state without bound. A retryable refusal is all that is left.
