@@ -6,7 +6,7 @@ If it met a row that the new rules spoilt, excusing it [passes those rules](bugs
 | Excuse it if | Why not, or why |
 |---|---|
 | The old rules fail it too | Tried first. It passes rules that spoil rows |
-| They also fail it on blank rows | Tried second. It counts any old flaw that needs a value, and excuses rules that zero a divisor |
+| They also fail it on blank rows | Tried second. It counts any old flaw that needs a value, and excuses any spoilt row if a blank one fails too |
 | Only one caller fails | A sole gateway is one caller |
 | The new rules never wrote the key | One good call defeats it |
 | It fails on the row from before the upgrade | The caller can make its row afterwards |
@@ -17,4 +17,4 @@ It is a tree that is never changed in place, so rewinds and views need no code o
 
 **What it costs.** Up to 10,000 calls run twice, the second time on one core. A change of layout has no shadow, since the old rules cannot run.
 
-**What stays.** Blank rows still stand in if the shadow outgrows its bounds, or a pass begins. A call that fails only because a new price left another balance counts, since a spoilt row is no different.
+**What stays.** If the shadow outgrows its bounds, or a job begins, it may lack a spoilt row, so the call must fail on blank rows as well. A call that fails only because a new price left another balance counts, since a spoilt row is no different.

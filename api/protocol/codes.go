@@ -64,7 +64,7 @@ const (
 	BadArguments  = "bad_arguments"
 	TooLarge      = "too_large"    // the arguments, or a staged module
 	RecordStuck   = "record_stuck" // retryable, after a repair
-	CatchingUp    = "catching_up"  // retryable: a key has more overdue timers than one call may run
+	CatchingUp    = "catching_up"  // retryable: a key has more overdue timers than one call may run, or its batch has replaced all that one may
 	StateFull     = "state_full"   // retryable, after deletes
 	Skipped       = "skipped"      // its arguments are too bulky to run, and its sequence goes on without it
 	KeyCollides   = "key_collides" // too many stored keys hash like a new one

@@ -17,7 +17,8 @@ func (m *Machine) batchHasRoom(e *execution) bool {
 	return used+e.replaces <= mostReplaced || used == 0 || e.replaces == 0 || !release.BatchesHaveAnAllowance.At(m.upgrades.level)
 }
 
+// refuseForBatch uses the code at which the Go clients of every release send a call again at once.
 func (e *execution) refuseForBatch() {
 	*e = execution{needs: noRoom}
-	e.refuseForNow(protocol.Overloaded, "the calls before this one in its batch have replaced %d MiB of records, which is all that one batch may; try again", mostReplaced>>20)
+	e.refuseForNow(protocol.CatchingUp, "the calls before this one in its batch have replaced %d MiB of records, which is all that one batch may; try again", mostReplaced>>20)
 }

@@ -61,19 +61,17 @@ func (c *Catalog) provenReferee() *Version {
 }
 
 // failedBefore reports whether a call would have failed with no upgrade: proven rules fail it too, and still do on the rows
-// that they would have written. If those are unknown, or do not get the call as far, blank rows stand in for them.
+// that they would have written. If some of those may be unknown, it must fail on blank rows as well.
 func (m *Machine) failedBefore(o *order) (bool, error) {
-	if m.Catalog().provenReferee() == nil {
+	if m.shadow.of == 0 {
 		return false, nil
 	}
 	if fail, err := m.refereesFail(o); !fail {
 		return false, err
 	}
-	if m.hasShadow() {
-		s := &understudy{m.workers[0], m.shadow}
-		if outcome, err := s.run(o); err != nil || outcome == Failed || outcome == OK {
-			return outcome == Failed, err
-		}
+	s := &understudy{m.workers[0], m.shadow}
+	if outcome, err := s.run(o); err != nil || outcome != Failed || m.shadowIsWhole() {
+		return outcome == Failed, err
 	}
 	tx := &m.workers[0].tx
 	tx.blankRows = true

@@ -12,7 +12,7 @@ import (
 // state, and is never changed in place, so a head needs no copy of it. The zero value is no shadow. understudy.go keeps it.
 type shadow struct {
 	of    uint32 // the version with those rules
-	stamp uint32 // of its entries
+	jobs  uint32 // that had begun before it
 	calls uint32 // that it has followed
 	bytes int64
 	sum   table.Sum
@@ -79,7 +79,7 @@ func (h *shade) sum(seed uint64) table.Sum {
 func (s *shadow) encodeSummary(e *encoder, level int) {
 	if release.OnlyNewFailuresCount.At(level) {
 		e.uint32(s.of)
-		e.uint32(s.stamp)
+		e.uint32(s.jobs)
 		e.uint32(s.calls)
 		e.sum(s.sum)
 	}
@@ -104,7 +104,7 @@ func (s *shadow) decode(d *decoder, u *upgrades, seed uint64) {
 	if !release.OnlyNewFailuresCount.At(u.level) {
 		return
 	}
-	s.of, s.stamp, s.calls = d.uint32(), d.uint32(), d.uint32()
+	s.of, s.jobs, s.calls = d.uint32(), d.uint32(), d.uint32()
 	sum := d.sum()
 	if s.of != 0 {
 		for range d.count() {

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
 )
@@ -9,7 +10,7 @@ import (
 // A call that fails under every version may have met an old flaw, or a row that the new rules spoilt. To tell which, the proven
 // rules follow each write of a probation, in a shadow of the entries. If they fail the call there too, it would have failed with no upgrade.
 
-// A shadow that passes either of these is given up. Changing them changes results.
+// A shadow that passes either of these follows no more. Changing them changes results.
 const (
 	mostShadowCalls = 100_000
 	mostShadowBytes = 32 << 20
@@ -29,14 +30,15 @@ func (m *Machine) castShadow() {
 	case inherited.of == proven.Number:
 		m.shadow = inherited
 	case active.Restores == 0 && !c.unproven(&c.Versions[active.Number-2]):
-		m.shadow = shadow{of: proven.Number, stamp: c.Stamp}
+		m.shadow = shadow{of: proven.Number, jobs: uint32(len(c.Jobs))}
 	}
 }
 
-// hasShadow is false from the moment that a pass begins, which the shadow's entries would miss.
-func (m *Machine) hasShadow() bool {
-	s := &m.shadow
-	return s.of != 0 && s.stamp == m.upgrades.registry.Stamp && s.calls <= mostShadowCalls && s.bytes <= mostShadowBytes
+func (s *shadow) full() bool { return s.calls >= mostShadowCalls || s.bytes >= mostShadowBytes }
+
+// shadowIsWhole reports whether the shadow has every entry that unproven rules have written. It does not follow a job's sweep.
+func (m *Machine) shadowIsWhole() bool {
+	return !m.shadow.full() && int(m.shadow.jobs) == len(m.upgrades.registry.Jobs)
 }
 
 // An understudy is the store of a call that runs in a shadow. It reads the entries that the shadow lacks from the state.
@@ -47,14 +49,19 @@ type understudy struct {
 
 func (s *understudy) Get(key []byte) (stored table.Record, found bool, number int) {
 	if h := s.find(key, s.seed); h != nil {
-		return h.Record, h.exists, len(s.tx.touched)
+		stored = h.Record
+		stored.Layout = stored.Layout&entry.Headed | s.upgrades.registry.Stamp // It takes no part in later passes.
+		return stored, h.exists, len(s.tx.touched)
 	}
 	stored, found, _ = s.recorder.Get(key)
 	return stored, found, len(s.tx.touched)
 }
 
+// Put leaves out an entry that has stopped before the running pass, since it may be in an old layout.
 func (s *understudy) Put(number int, value []byte, layout uint32) {
-	s.put(table.Record{Key: s.tx.touched[number].key, Value: value, Layout: layout}, true, s.seed)
+	if !s.upgrades.awaitsPass(layout) {
+		s.put(table.Record{Key: s.tx.touched[number].key, Value: value, Layout: layout}, true, s.seed)
+	}
 }
 
 func (s *understudy) Delete(number int) {
@@ -63,8 +70,8 @@ func (s *understudy) Delete(number int) {
 
 // shadowAfter returns the shadow that follows a call or a wake which is about to be stored. An error is the host's trouble.
 func (m *Machine) shadowAfter(o *order, e *execution) (shadow, error) {
-	if !m.hasShadow() {
-		return shadow{}, nil
+	if m.shadow.full() {
+		return m.shadow, nil
 	}
 	s := &understudy{m.workers[0], m.shadow}
 	for i := range e.accesses {
@@ -85,9 +92,9 @@ func (m *Machine) shadowAfter(o *order, e *execution) (shadow, error) {
 	return s.shadow, nil
 }
 
-// preserve adds an entry as it was before the probation's first write. It takes it through the running pass, as the sweep might have.
+// preserve adds an entry as it was before the probation's first write. It takes it through a pass from before that, as the sweep might have.
 func (s *understudy) preserve(stored table.Record, exists bool) error {
-	if exists && s.upgrades.awaitsPass(stored.Layout) {
+	if exists && s.upgrades.awaitsPass(stored.Layout) && int(s.jobs) == len(s.upgrades.registry.Jobs) {
 		s.begin(s.upgrades)
 		done, err := s.settle(&s.swept, &stored, instant{})
 		if err != nil || done.stopped != nil {

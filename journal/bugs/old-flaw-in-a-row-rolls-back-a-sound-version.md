@@ -2,7 +2,7 @@
 
 **Found by** the model that fixed [rules that spoil records](rules-that-spoil-records-pass-their-probation.md), as that fix's cost.
 
-**How it showed.** A caller chose a plan that has no price in any version, and charged it 101 times. The new prices were rolled back.
+**How it showed.** A caller chose a plan that has no price in any version, and charged it 101 times. The new prices were rolled back. An independent test, by a model, found the reverse too: rules that spoilt every row passed, if a blank row also failed.
 
 **Cause.** A failure was excused only if it also came on blank rows. And the earlier rules' writes were not held to the limits, so a key that was too large for any version counted too.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A batch can be undone until it is final, and nothing bounded what it replaced.
 
-**Fix.** From level 5, a write that would take its batch past 64 MiB is refused as `overloaded`, and is sent again. An allowance for each instant of logged time would have kept results apart from batches, but would stop all writes if that time stood still.
+**Fix.** From level 5, a write that would take its batch past 64 MiB is refused as `catching_up`, which Go clients already send again at once. An allowance for each instant of logged time would have kept results apart from batches, but would stop all writes if that time stood still.
 
 **Test.** `TestOneBatchHoldsLittleOfALargeState`.
 
