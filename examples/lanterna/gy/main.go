@@ -53,7 +53,7 @@ type options struct {
 	NewTerms bool `group:"Charging, the same at every gateway" help:"Start although other gateways have another --home-mcc or --rating-group, in order to change those one gateway at a time."`
 	// AcceptUndated serves networks that send no Event-Timestamp. It is off because a late copy of an undated request can be charged again.
 	// Set it only if the network cannot be made to send dates. See journal/gateway-units-and-dates.md.
-	AcceptUndated bool `group:"Charging, the same at every gateway" help:"Serve events and initial requests that have no Event-Timestamp. A copy that comes after its account has forgotten it is then charged again."`
+	AcceptUndated bool `group:"Charging, the same at every gateway" help:"Serve events and initial requests that have no Event-Timestamp. A copy that comes after its account has forgotten it, as after a day or 256 more events, is then charged again."`
 
 	// Monitor serves probes and scrapers. It is off because it is one more port, which asks for no credentials.
 	// Set it in production, on a private network. Its gain was not measured. See journal/diameter.md.

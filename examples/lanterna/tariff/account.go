@@ -17,6 +17,7 @@ type account struct {
 	micro    int64     // stored money in a millionth
 	rollover *[]Bundle // nil before layout 2
 	loyalty  *loyalty  // nil before layout 3
+	past     *past     // nil outside credit control
 	now      int64
 }
 

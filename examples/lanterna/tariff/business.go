@@ -37,6 +37,7 @@ type office struct {
 	accounts sdk.Table[layout3]
 	plans    sdk.Table[plan]
 	sims     sdk.Table[sim]
+	holders  sdk.Table[holder]
 	seen     sdk.Table[seen]
 
 	notices sdk.Table[noticed] // which only release 1.3.0 wrote
@@ -52,13 +53,14 @@ func newOffice(t *Tariff) *office {
 		plans:      sdk.NewTable[plan]("plan", 1),
 		sims:       sdk.NewTable[sim]("sim", 1),
 		seen:       sdk.NewTable[seen]("seen", 1),
+		holders:    sdk.NewTable[holder]("holder", 1),
+		notices:    sdk.NewTable[noticed]("notice", 1),
 		renewed:    sdk.NewEvent[Notice]("renewed"),
 		missed:     sdk.NewEvent[Notice]("renewal_missed"),
 		lowBalance: sdk.NewEvent[Notice]("low_balance"),
 		expired:    sdk.NewEvent[Notice]("credit_expired"),
 		donated:    sdk.NewEvent[Notice]("goodwill"),
 	}
-	o.notices = sdk.NewTable[noticed]("notice", 1)
 	o.renewal = o.plans.Timer("renew")
 	o.dormancy = o.accounts.Timer("dormant")
 	o.forgetting = o.sims.Timer("forget")
@@ -69,8 +71,8 @@ func newOffice(t *Tariff) *office {
 // duties are the parts that go on without any call.
 func (o *office) duties() []sdk.Part {
 	return []sdk.Part{
-		o.renewal.Runs(o.renew), o.dormancy.Runs(o.expire), o.forgetting.Runs(o.sims.Delete),
-		o.seen, o.notices, o.renewed, o.missed, o.lowBalance, o.expired,
+		o.renewal.Runs(o.renew), o.dormancy.Runs(o.expire), o.forgetting.Runs(o.forgetSIM),
+		o.holders, o.seen, o.notices, o.renewed, o.missed, o.lowBalance, o.expired,
 	}
 }
 

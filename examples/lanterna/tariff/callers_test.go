@@ -15,7 +15,7 @@ func madeNow(book *sdktest.Book, kind string, session uint64, number uint32, ent
 }
 
 func TestNoCopyIsChargedUnderAnotherCallersName(t *testing.T) {
-	for _, count := range []uint64{1, 17, 70} {
+	for _, count := range []uint64{1, 17, 70, 300} {
 		book := withAda(t, "v1", 9_000_000)
 		var sent []tariff.CreditRequest
 		send := func(r tariff.CreditRequest) {
@@ -25,9 +25,9 @@ func TestNoCopyIsChargedUnderAnotherCallersName(t *testing.T) {
 		send(madeNow(book, "initial", 999, 0))
 		for i := range count {
 			send(madeNow(book, "event", i, 0, seconds(0, 1)))
-			send(madeNow(book, "initial", 100+i, 0, seconds(0, 1)))
-			send(madeNow(book, "termination", 100+i, 1, seconds(1, 0)))
-			send(madeNow(book, "update", 200+i, 1, seconds(1, 0))) // of no session
+			send(madeNow(book, "initial", 1000+i, 0, seconds(0, 1)))
+			send(madeNow(book, "termination", 1000+i, 1, seconds(1, 0)))
+			send(madeNow(book, "update", 2000+i, 1, seconds(1, 0))) // of no session
 			send(madeNow(book, "update", 999, uint32(1+i), seconds(1, 0)))
 			book.Advance(time.Second)
 		}
@@ -96,4 +96,16 @@ func TestAFastEventStopsNoSessionUnderANewName(t *testing.T) {
 	book.Advance(time.Second)
 	book.CallAs("network-2", "credit_control", madeNow(book, "update", 7, 1, seconds(60, 0))).OK(nil)
 	book.CallAs("network-2", "credit_control", madeNow(book, "initial", 8, 0)).OK(nil)
+}
+
+func TestAnUndatedUpdateUnderAUsedNumberIsChargedOrRefused(t *testing.T) {
+	n := newNetwork(t)
+	n.undated = true
+	n.send(n.request("initial", 1, 0, seconds(0, 10))).OK(nil)
+	n.send(n.request("update", 1, 1, seconds(10, 20))).OK(nil)
+	n.wait(6 * time.Minute)
+	got := n.send(n.request("update", 1, 1, seconds(20, 20)))
+	if used := ada(n.Book).VoiceUsed; got.Outcome == "ok" && used != 30 {
+		t.Errorf("reports of 10 and 20 s were accepted, and charged as %d", used)
+	}
 }

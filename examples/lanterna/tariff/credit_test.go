@@ -1,6 +1,7 @@
 package tariff_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -71,15 +72,23 @@ func TestAnAbandonedSessionGivesBackItsMoneyAndItsPlace(t *testing.T) {
 	ask(book, "initial", 32, 0, seconds(0, 1)).Declined("too_many_sessions")
 	book.Advance(5 * time.Minute)
 	ask(book, "initial", 32, 0, seconds(0, 60)).OK(credit(0, 48_000, tariff.Grant{Units: 32, Final: true}))
-	ask(book, "termination", 0, 1, seconds(1, 0)).Declined("unknown_session")
-	ask(book, "termination", 1, 1, seconds(1, 0)).OK(credit(1500, 46_500, tariff.Grant{}))
+	ask(book, "termination", 0, 1, seconds(1, 0)).OK(credit(1500, 46_500, tariff.Grant{}))
+	book.Advance(day)
+	ask(book, "initial", 33, 0).OK(nil)
+	ask(book, "termination", 1, 1, seconds(1, 0)).Declined("unknown_session")
+	ask(book, "termination", 2, 1, seconds(1, 0)).OK(credit(1500, 45_000, tariff.Grant{}))
 }
 
 func TestAnEventIsPaidWhollyOrNotAtAll(t *testing.T) {
 	book := withAda(t, "v1", 41_000)
 	text := tariff.ServiceUse{Service: "sms", Want: 1}
-	ask(book, "event", 7, 0, text, seconds(0, 1)).Declined("insufficient_funds").Reply.Is(`{"balance": 41000}`)
-	ask(book, "event", 7, 0, text, octets(0, 1)).OK(`{"grants": [{"units": 1}, {"units": 1}], "charged": 40010, "balance": 990}`)
+	before := statement(book, "ada")
+	ask(book, "event", 6, 0, seconds(0, 100)).OK(`{"grants": [{"refusal": "insufficient_funds"}], "balance": 41000}`)
+	ask(book, "event", 7, 0, text, seconds(0, 1)).OK(`{"grants": [{"refusal": "insufficient_funds"}, {"refusal": "insufficient_funds"}], "balance": 41000}`)
+	if after := statement(book, "ada"); !reflect.DeepEqual(after, before) {
+		t.Errorf("%+v became %+v", before, after)
+	}
+	ask(book, "event", 8, 0, text, octets(0, 1)).OK(`{"grants": [{"units": 1}, {"units": 1}], "charged": 40010, "balance": 990}`)
 }
 
 func TestAnEntryThatCannotBeRatedDiscardsNoOthersUsage(t *testing.T) {

@@ -6,61 +6,75 @@ import (
 	"example.com/rulebook/sdk"
 )
 
-const (
-	eventsRemembered = 16 // of an account
-	// leastKept is the least time for which a gateway has an event's receipt answer its copies.
-	leastKept = 300
-	// clockLead is how fast a network's clock may be for a copy to be known by its date, if the first ran without it.
-	clockLead = 120
-)
+const eventsShown = 16 // of an account
 
 // A PaidEvent is what an account remembers of an event. No event that has left its Events is later than one that is there.
 type PaidEvent struct {
 	Session uint64
 	Number  uint32
-	At      uint32 // its date, or if it had none, when it ran or up to clockLead later
+	At      uint32 // its date, or if it had none, when it ran
 	Undated bool   // it had none
 }
 
-// copiesOneOf reports whether an event is a copy of one of these.
-func (a *account) copiesOneOf(events []PaidEvent, r *CreditRequest) bool {
-	for i := range events {
-		e := &events[i]
-		if e.Session != r.Session || e.Number != r.Number {
-			continue
-		}
-		end, handedOver := int64(e.At)+leastKept, e.At <= a.memo().Handover
-		if e.At == r.Made || int64(r.Made) < end && (handedOver || end <= a.now) || e.Undated && (handedOver || end-clockLead <= a.now) {
-			return true
-		}
-	}
-	return false
+// refusalOf returns the trace of an event that the account could not pay for.
+func refusalOf(e PaidEvent) trace {
+	e.Session ^= refusedMark
+	return e
 }
 
-// mayHavePaidFor reports whether an event is one that the account has in Events, or could be one that it has forgotten.
-func (a *account) mayHavePaidFor(r *CreditRequest) bool {
-	if a.copiesOneOf(a.Events, r) {
-		return true
+// refusedMark is arbitrary.
+const refusedMark = 0xD1B54A32D192ED03
+
+// chargeEvent pays for all of an event. If the account cannot, it refuses each entry and remembers that, which a declined command could not.
+func (a *account) chargeEvent(r *CreditRequest, demands []demand, grants []Grant) (paid bool, _ error) {
+	if err := firstRefusal(demands); err != nil {
+		return false, err
 	}
-	forgotten, kept := a.Inherited, r.Kept
-	if len(a.Events) == eventsRemembered {
-		forgotten = max(forgotten, a.Events[0].At)
+	a.noteLife(r.Kept)
+	if err := a.checkEventIsNew(r); err != nil {
+		return false, err
 	}
+	e := PaidEvent{r.Session, r.Number, a.dateOf(r), r.Made == 0}
+	if err := a.payForAll(demands, grants); err != nil {
+		refuse(demands, err)
+		a.traceEvent(refusalOf(e))
+		return false, nil
+	}
+	place := len(a.Events)
+	for place > 0 && a.Events[place-1].At > e.At {
+		place--
+	}
+	if a.Events = slices.Insert(a.Events, place, e); len(a.Events) > eventsShown {
+		a.traceEvent(a.Events[0])
+		a.Events = a.Events[1:]
+	}
+	return true, nil
+}
+
+// checkEventIsNew returns why an event must not be charged, if it has run before or may have.
+func (a *account) checkEventIsNew(r *CreditRequest) error {
+	var err error
+	for _, traces := range [...][]trace{a.Events, a.Traces[:a.past.eventTraces]} {
+		for i := range traces {
+			t := &traces[i]
+			switch mark := t.Session ^ r.Session; {
+			case mark != 0 && mark != refusedMark, t.Number != r.Number:
+			case !t.Undated && int64(r.Made) >= int64(t.At)+leastKept: // the network has used its name again
+			case mark == refusedMark:
+				err = errInsufficientFunds
+			default:
+				return errTooLate
+			}
+		}
+	}
+	kept := r.Kept
 	if r.Made <= max(a.Inherited, a.Brief) {
 		kept = min(kept, leastKept)
 	}
-	noReceipt := int64(r.Made)+int64(kept) <= a.now || r.Made <= a.memo().Handover
-	return 0 < r.Made && r.Made <= forgotten && noReceipt || a.mayHaveRunUndated(r, max(a.Inherited, a.Undated))
-}
-
-// mayHaveRunUndated reports whether a dated request could have run without its date, no later than last, and left no receipt that this caller would find.
-func (a *account) mayHaveRunUndated(r *CreditRequest, last uint32) bool {
-	earliest := int64(r.Made) - clockLead
-	if r.Made == 0 || last == 0 || earliest > int64(last) {
-		return false
+	if err == nil && (a.mayBeForgotten(r, a.past.events, kept) || a.mayHaveRunUndated(r, max(a.Inherited, a.Undated))) {
+		return errTooLate
 	}
-	handover := a.memo().Handover
-	return earliest+leastKept <= a.now || handover > 0 && earliest <= int64(handover)
+	return err
 }
 
 // noteLife keeps a longer life from being trusted for the events that ran with a shorter one.
@@ -71,27 +85,25 @@ func (a *account) noteLife(kept uint32) {
 	a.Kept = kept
 }
 
-func (a *account) rememberEvent(r *CreditRequest) {
-	e := PaidEvent{r.Session, r.Number, a.dateOf(r), r.Made == 0}
-	for i := range a.Events {
-		if at := a.Events[i].At; e.Undated && int64(at) <= a.now+clockLead {
-			e.At = max(e.At, at) // or it would be forgotten before the earlier events of a fast clock
+// payForAll leaves the account as it was unless that can pay for every entry.
+func (a *account) payForAll(demands []demand, grants []Grant) error {
+	payer := a
+	if len(demands) > 1 {
+		payer = a.standIn()
+	}
+	aside := a.reserved()
+	for i := range demands {
+		d := &demands[i]
+		if _, err := payer.chargeUnits(d.rating, d.whole(d.Want), &aside); err != nil {
+			return err
 		}
+		grants[i].Units = d.Want
 	}
-	place := len(a.Events)
-	for place > 0 && a.Events[place-1].At > e.At {
-		place--
+	*a.layout1 = *payer.layout1
+	if a.rollover != nil {
+		*a.rollover = *payer.rollover
 	}
-	if place < len(a.Events) { // so fewer than eventsRemembered later ones may remove it
-		a.Unordered = append(clone(a.Unordered[max(0, len(a.Unordered)+1-eventsRemembered):]), e)
-	}
-	a.Events = slices.Insert(clone(a.Events), place, e)
-	if len(a.Events) > eventsRemembered {
-		if first := &a.Events[0]; first.Undated {
-			a.Undated = max(a.Undated, first.At)
-		}
-		a.Events = a.Events[1:]
-	}
+	return nil
 }
 
 // standIn returns a copy of the account, which can be charged to no effect.

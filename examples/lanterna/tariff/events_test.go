@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/sdk/sdktest"
 )
 
 // browse pays for so many events that are no messages.
@@ -93,5 +94,21 @@ func TestABacklogIsChargedAfterAnUndatedEvent(t *testing.T) {
 			stored.Made += i - age
 			n.send(stored).OK(nil)
 		}
+	}
+}
+
+func TestALateCopyOfAnEventThatLackedCreditIsNotCharged(t *testing.T) {
+	book := sdktest.Start(t, "../v1")
+	book.Call("open", tariff.Lookup{Account: "ada"}).OK(nil)
+	event := tariff.CreditRequest{
+		Account: "ada", Kind: "event", Session: 7, Made: uint32(book.Now().Unix()), Kept: 300, Services: []tariff.ServiceUse{oneText},
+	}
+	if book.Call("credit_control", event); ada(book).SMSUsed != 0 {
+		t.Fatal("an empty account sent a message")
+	}
+	book.Call("topup", tariff.Payment{Account: "ada", Amount: 1_000_000}).OK(nil)
+	book.Advance(6 * time.Minute)
+	if book.Call("credit_control", event); ada(book).SMSUsed != 0 {
+		t.Error("the copy of a refused message was charged")
 	}
 }

@@ -14,16 +14,16 @@ var firstUndated = map[string]func(t *testing.T, fast uint32) (*network, tariff.
 	"an event": func(t *testing.T, fast uint32) (*network, tariff.CreditRequest) {
 		n := newNetwork(t)
 		event := n.sendUndated(n.request("event", 1, 0, oneText), fast)
-		n.browse(16)
+		n.browse(eventsKnown)
 		return n, event
 	},
 	"a termination": func(t *testing.T, fast uint32) (*network, tariff.CreditRequest) {
 		n := newNetwork(t)
 		ask(n.Book, "initial", 7, 0).OK(nil)
 		report := n.sendUndated(n.request("termination", 7, 1, seconds(10, 0)), fast)
-		for session := range uint64(4) {
-			ask(n.Book, "initial", session, 0).OK(nil)
-			ask(n.Book, "termination", session, 1).OK(nil)
+		for session := range uint64(requestsKnown / 2) {
+			ask(n.Book, "initial", 10+session, 0).OK(nil)
+			ask(n.Book, "termination", 10+session, 1).OK(nil)
 		}
 		return n, report
 	},
@@ -31,7 +31,9 @@ var firstUndated = map[string]func(t *testing.T, fast uint32) (*network, tariff.
 		n := newNetwork(t)
 		ask(n.Book, "initial", 7, 0).OK(nil)
 		report := n.sendUndated(n.request("update", 7, 1, seconds(10, 0)), fast)
-		ask(n.Book, "update", 7, 70).OK(nil)
+		for number := range uint32(requestsKnown) {
+			ask(n.Book, "update", 7, 70+number).OK(nil)
+		}
 		return n, report
 	},
 }

@@ -69,7 +69,7 @@ func TestATrueDateOutlastsUndatedEventsAfterAFastClock(t *testing.T) {
 	}
 }
 
-// behindAFastClock has an account forget a message with no date at once, and returns it when its receipt has gone.
+// behindAFastClock sends a message with no date that is never among the latest events, and returns it when its receipt has gone.
 func (n *network) behindAFastClock() tariff.CreditRequest {
 	for session := range uint64(16) {
 		early := n.request("event", 1000+session, 0, octets(0, 1))
@@ -82,7 +82,7 @@ func (n *network) behindAFastClock() tariff.CreditRequest {
 	return event
 }
 
-func TestACopyOfAnUnorderedEventSpendsNoBundleAndIsRemembered(t *testing.T) {
+func TestACopyOfAnUnorderedEventSpendsNoBundle(t *testing.T) {
 	for _, rollover := range []bool{false, true} {
 		n := newNetwork(t)
 		n.Call("buy", tariff.Order{Account: "ada", Offer: "text-month"}).OK(nil)
@@ -91,16 +91,14 @@ func TestACopyOfAnUnorderedEventSpendsNoBundleAndIsRemembered(t *testing.T) {
 		}
 		event := n.behindAFastClock()
 		before := ada(n.Book)
-		n.send(event).OK(tariff.Credit{Grants: []tariff.Grant{{Refusal: "too_late"}}, Balance: before.Balance})
+		n.send(event).Declined("too_late")
 		after := ada(n.Book)
 		same(t, "bundles", after.Bundles, before.Bundles...)
 		same(t, "the rollover", after.Rollover, before.Rollover...)
-		same(t, "the last event", after.Events[15:], tariff.PaidEvent{Session: 1, At: uint32(n.now), Undated: true})
 	}
 }
 
-// Were it remembered, it would push out an event, and a stored one might be refused for that.
 func TestACopyOfAnUnorderedEventIsDeclinedOnAnEmptyAccount(t *testing.T) {
 	n := &network{Book: withAda(t, "v1", 50_000), now: start}
-	n.send(n.behindAFastClock()).Declined("insufficient_funds")
+	n.send(n.behindAFastClock()).Declined("too_late")
 }

@@ -62,6 +62,19 @@ func TestNoRequestRunsOutOfFuel(t *testing.T) {
 	}
 }
 
+func TestTheCostliestRequestRunsUnderANewNameAndAfterARollback(t *testing.T) {
+	for _, rules := range []string{"../v7", filepath.Join(release130(t), "v6")} {
+		book := sdktest.Start(t, "../v6")
+		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+		costliest.buyBundles(book)
+		costliest.fill(book)
+		book.Upgrade(rules)
+		r := costliest.request()
+		r.Made++
+		t.Log("it took", book.CallAs("another", "credit_control", r).OK(nil).Fuel)
+	}
+}
+
 func TestARequestOf64EntriesHasFuelToSpare(t *testing.T) {
 	for _, scope := range []int{0, 1} {
 		book := sdktest.Start(t, "../v5")
@@ -142,7 +155,7 @@ func (c trial) fuel(t *testing.T) (fuel int64) {
 
 // buyBundles may leave every offer in the rollover too, and the monthly ones about to expire.
 func (c trial) buyBundles(book *sdktest.Book) {
-	for _, wait := range pick(c.Bundles, nil, []time.Duration{0}, []time.Duration{30 * day, 0}, []time.Duration{30 * day, 30*day - 101*time.Second}) {
+	for _, wait := range pick(c.Bundles, nil, []time.Duration{0}, []time.Duration{30 * day, 0}, []time.Duration{30 * day, 30*day - 401*time.Second}) {
 		for _, offer := range []string{"data-day", "data-week", "data-month", "talk-month", "text-month"} {
 			book.Call("buy", tariff.Order{Account: "1", Offer: offer})
 		}
@@ -152,6 +165,10 @@ func (c trial) buyBundles(book *sdktest.Book) {
 
 // fill gives the account all the sessions and events that it may have. Its sessions hold all the grants that they may, but session 0 may have fewer.
 func (c trial) fill(book *sdktest.Book) {
+	for session := range uint64(128) {
+		book.Call("credit_control", wideRequest("initial", 2000+session, 0)).OK(nil)
+	}
+	book.Advance(300 * time.Second)
 	for i := range uint64(260) {
 		book.Call("credit_control", wideRequest("initial", 259-i, 0)).OK(nil)
 		if i < 4 {
@@ -175,7 +192,7 @@ func (c trial) fill(book *sdktest.Book) {
 		}
 	}
 	book.Call("credit_control", wideRequest("update", 0, uint32(66+each), wideEntry(999, pick(c.Spare, int64(1), 0), 0))).OK(nil)
-	for session := range uint64(32) {
+	for session := range uint64(16 + 256 + 8) {
 		event := wideRequest("event", 1000+session, 0, wideEntry(0, 0, 1))
 		event.Made -= uint32(session)
 		book.Call("credit_control", event).OK(nil)

@@ -9,7 +9,7 @@ import (
 
 // No request here has a receipt, as if each copy came after the first one's had gone.
 
-// replay sends an event and a whole call, and both again once the account has forgotten them. Each must have been charged so many times.
+// replay sends an event and a whole call, and both again once its statement shows neither. Each must have been charged so many times.
 func (n *network) replay(t *testing.T, times int64) {
 	requests := []tariff.CreditRequest{
 		n.request("event", 1, 0, oneText), n.request("initial", 2, 0, seconds(0, 10)), n.request("termination", 2, 1, seconds(10, 0)),
@@ -31,11 +31,13 @@ func (n *network) replay(t *testing.T, times int64) {
 	}
 }
 
-// crowdOut makes a report on a session whose place has been given to another.
-func (n *network) crowdOut() tariff.CreditRequest {
+// crowdOut makes a report on a session that was silent while so many others opened.
+func (n *network) crowdOut(others uint64) tariff.CreditRequest {
 	n.send(n.request("initial", 0, 0, seconds(0, 10))).OK(nil)
-	n.wait(5 * time.Minute)
-	for session := range uint64(32) {
+	for session := range others {
+		if session%32 == 0 {
+			n.wait(5 * time.Minute)
+		}
 		n.send(n.request("initial", 1+session, 0)).OK(nil)
 	}
 	return n.request("update", 0, 1, seconds(10, 10))
@@ -65,7 +67,7 @@ func TestAReportIsChargedAfterAnySilence(t *testing.T) {
 
 func TestADatedReportOfAForgottenSessionIsChargedOnce(t *testing.T) {
 	n := newNetwork(t)
-	report := n.crowdOut()
+	report := n.crowdOut(160)
 	n.send(report).OK(credit(15_000, 4_985_000, tariff.Grant{Refusal: "unknown_session"}))
 	n.wait(5 * time.Minute)
 	n.send(report).Declined("too_late")
@@ -92,4 +94,28 @@ func TestAStoredEventIsChargedAfterALaterOne(t *testing.T) {
 	n.wait(time.Hour)
 	n.send(n.request("event", 2, 0, oneText)).OK(nil)
 	n.send(stored).OK(nil)
+}
+
+func TestAnEventThatWasStoredForAnHourIsChargedAfterLaterOnes(t *testing.T) {
+	n := newNetwork(t)
+	stored := n.request("event", 1, 0, oneText)
+	n.wait(time.Hour)
+	n.browse(16)
+	n.send(stored).OK(nil)
+}
+
+func TestAnUndatedReportOfACrowdedOutSessionIsCharged(t *testing.T) {
+	n := newNetwork(t)
+	n.undated = true
+	n.send(n.crowdOut(159))
+	if used := ada(n.Book).VoiceUsed; used != 10 {
+		t.Errorf("a late report of 10 s was charged as %d", used)
+	}
+}
+
+// A gateway passes on such requests only with --accept-undated.
+func TestAnUndatedCopyIsNotChargedAgainAfterFiveMinutes(t *testing.T) {
+	n := newNetwork(t)
+	n.undated = true
+	n.replay(t, 1)
 }

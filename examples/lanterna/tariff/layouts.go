@@ -24,8 +24,8 @@ type layout1 struct {
 	Earlier                      uint32      // when a session's request last came without the life of its receipt, and so perhaps without its date
 	Undated                      uint32      // no forgotten event that had no date ran later than this
 	Joined                       uint32      // unused
-	Unordered                    []PaidEvent // the last to run of those that were not put last in Events, which may forget them early
-	Remainders                   []memo      // at most one, unless release 1.2.0 wrote them
+	Traces                       []trace     `json:"unordered"` // of events that Events does not show, and then of sessions' requests, each in the order in which they came
+	Remainders                   []Session   // see memo.go
 }
 
 // layout2 keeps all money in billionths, and adds what was left of expired bundles.

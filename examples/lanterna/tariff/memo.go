@@ -2,61 +2,90 @@ package tariff
 
 import "example.com/rulebook/sdk"
 
-// A memo holds the fields that an account gained after its layouts were fixed. It is stored in the form of a Session.
-type memo struct {
-	ID        uint64 // memoID
-	Handover  uint32 `json:"latest"`  // no request that ran under another caller's name has a later date
-	Caller    uint64 `json:"missing"` // the mark of the last one, and above its markBits the lead
-	Spare     int64  // octets that are paid for and not used, beside those of the grants
-	Dated     int64  `json:"heard"` // the account's, when these rules last ran a request
-	Closed    bool   // unused
-	Forgotten uint32 `json:"prior"` // no request that has run, and that Sessions does not show, has a later date
-}
+// An account gained its spare octets and its past after its layouts were fixed. So they are stored in its Remainders, in the form of sessions.
+// The first of those is the memo, and each of the others is a span.
 
-// memoID is arbitrary, so that after a rollback the rules of release 1.2.0 take a memo for no real session.
+// memoID is arbitrary, so that after a rollback the rules of release 1.2.0 take the memo for no real session.
 const memoID = 0x9E3779B97F4A7C15
 
-const (
-	markBits = 33
-	markMask = 1<<markBits - 1
-)
-
-// lead is the most seconds by which the date of a session's request has been ahead when it ran.
-func (m *memo) lead() int64 { return int64(m.Caller >> markBits) }
-
-func (a *account) noteLead(r *CreditRequest) {
-	if lead := min(int64(r.Made)-a.now, 1<<(64-markBits)-1); lead > 0 {
-		m := a.memo()
-		m.Caller = max(m.Caller, uint64(lead)<<markBits|m.Caller&markMask)
+// spare returns the octets that are paid for and not used, beside those of the grants.
+func (a *account) spare() *int64 {
+	if len(a.Remainders) == 0 {
+		a.Remainders = append(a.Remainders, Session{ID: memoID})
 	}
-}
-
-// memo returns the account's own, after making it if need be.
-func (a *account) memo() *memo {
-	if len(a.Remainders) != 1 || a.Remainders[0].ID != memoID {
-		made := memo{ID: memoID}
-		for i := range a.Remainders {
-			made.Spare += a.Remainders[i].Spare
-		}
-		a.Remainders = append(sdk.Slice[memo](1), made)
-	}
-	return &a.Remainders[0]
+	return &a.Remainders[0].Spare
 }
 
 func (a *account) addSpare(octets int64) {
 	if octets > 0 {
-		a.memo().Spare += octets
+		*a.spare() += octets
 	}
 }
 
-// noteCaller notices a change of name. Receipts are private to a name, so those of the earlier requests answer no copy any more.
-func (a *account) noteCaller(name string) {
-	m, mark := a.memo(), 1<<32|uint64(fnv1a(name))
-	if m.Dated != int64(a.Dated) { // An earlier release has run requests, and kept no note of what it forgot.
-		m.Forgotten = a.Dated
+func (p *past) lists() [3]*dates { return [...]*dates{&p.events, &p.requests, &p.foreign} }
+
+// recall loads the account's past.
+func (a *account) recall() {
+	p := &sdk.Slice[past](1)[:1][0]
+	a.past = p
+	lists := p.lists()
+	for _, list := range lists {
+		*list = sdk.Slice[span](mostSpans + 1)
 	}
-	if m.Caller != 0 && m.Caller&markMask != mark {
-		m.Handover = a.Dated
+	if len(a.Remainders) == 0 || a.Remainders[0].Heard != a.seal() {
+		a.adopt()
+		return
 	}
-	m.Caller = m.Caller&^markMask | mark
+	memo := &a.Remainders[0]
+	p.eventTraces, p.caller = int(memo.Latest), memo.Missing
+	for i := 1; i < len(a.Remainders); i++ {
+		row := &a.Remainders[i]
+		*lists[row.Missing] = append(*lists[row.Missing], span{row.Prior - row.Latest, row.Prior})
+	}
+}
+
+// memorize stores it.
+func (a *account) memorize() {
+	p := a.past
+	rows := append(sdk.Slice[Session](1+3*mostSpans), Session{ID: memoID, Spare: *a.spare(), Latest: uint32(p.eventTraces), Missing: p.caller})
+	for i, list := range p.lists() {
+		for _, s := range *list {
+			rows = append(rows, Session{Missing: uint64(i), Latest: s.to - s.from, Prior: s.to})
+		}
+	}
+	a.Remainders = rows
+	rows[0].Heard = a.seal()
+}
+
+// seal is never 0, and changes when the rules of an earlier release run a request that they will not show, or forget one.
+func (a *account) seal() int64 {
+	sum := mix(uint64(a.Dated)<<32 | uint64(len(a.Traces))<<16 | uint64(len(a.Remainders)))
+	for _, one := range [...][]trace{a.Events[:min(1, len(a.Events))], a.Traces[max(0, len(a.Traces)-1):]} {
+		for _, t := range one {
+			sum = mix(sum ^ t.Session + uint64(t.Number))
+		}
+	}
+	for _, s := range a.Sessions[max(0, len(a.Sessions)-1):] {
+		sum = mix(sum ^ s.ID + uint64(s.Latest) + uint64(s.Heard)<<32)
+	}
+	return int64(sum>>33 | 1)
+}
+
+// adopt makes a past for an account that is new, or that the rules of an earlier release have served.
+// Those kept no note of the dates that they forgot, so all is taken to be forgotten that may be.
+func (a *account) adopt() {
+	for i := 1; i < len(a.Remainders); i++ {
+		*a.spare() += a.Remainders[i].Spare
+	}
+	p, lastEvent := a.past, a.Inherited
+	p.eventTraces = len(a.Traces)
+	if len(a.Events) == eventsShown {
+		lastEvent = max(lastEvent, a.Events[0].At)
+	}
+	if lastEvent > 0 {
+		p.events = append(p.events, span{0, lastEvent})
+	}
+	if a.Dated > 0 {
+		p.requests = append(p.requests, span{0, a.Dated})
+	}
 }

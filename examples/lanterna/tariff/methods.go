@@ -175,12 +175,17 @@ func (b *book[R]) creditControl(tx sdk.Tx[R], args CreditRequest) (Credit, error
 
 // serve answers a request of credit control on its loaded account.
 func (b *book[R]) serve(tx sdk.Tx[R], record *R, a *account, args *CreditRequest) (Credit, error) {
-	credit, err := a.control(b.Tariff, tx.Caller(), args)
-	if err == nil {
+	credit, served, err := a.control(b.Tariff, tx.Caller(), args)
+	switch {
+	case err != nil:
+		return credit, err
+	case served:
 		b.store(tx, args.Account, record, a, credit.Charged)
-		b.misbehave(args.Account, args.Session+uint64(args.Number))
+	default:
+		tx.Put(args.Account, record)
 	}
-	return credit, err
+	b.misbehave(args.Account, args.Session+uint64(args.Number))
+	return credit, nil
 }
 
 func (b *book[R]) buy(tx sdk.Tx[R], args Order) (Bought, error) {

@@ -10,6 +10,9 @@ import (
 
 // What the tests of credit control share.
 
+// An account knows at most so many events, and so many requests of sessions, by name.
+const eventsKnown, requestsKnown = 16 + 256, 256
+
 // A network dates its requests, unless it is undated.
 type network struct {
 	*sdktest.Book

@@ -45,8 +45,8 @@ type quotas struct {
 	all    []*Reservation // oldest first
 	number uint32         // of the request
 
-	group, lowPart, highPart table
-	wholeGroup               set
+	group, lowPart, highPart table         // the last only for lists, which release 1.2.0 granted to
+	wholeGroup, single       set           // those of a whole group, and those of one service
 	inForce                  [services]set // when the network made the request
 	inForceLater             [services]set // for some request with a higher number
 }
@@ -68,11 +68,15 @@ func (q *quotas) add(g *Reservation) {
 	grant := set(1) << len(q.all)
 	q.all = append(q.all, g)
 	q.group.add(g.Group, grant)
-	q.lowPart.add(uint32(g.Part), grant)
-	q.highPart.add(uint32(g.Part>>32), grant)
-	if g.Part == 0 {
+	switch {
+	case g.Part == 0:
 		q.wholeGroup |= grant
+	case g.Part>>32 == 1:
+		q.single |= grant
+	default:
+		q.highPart.add(uint32(g.Part>>32), grant)
 	}
+	q.lowPart.add(uint32(g.Part), grant)
 	if g.Number <= q.number && (!g.Ended || q.number <= g.EndedBy) {
 		q.inForce[g.Service%services] |= grant
 	}
@@ -83,6 +87,12 @@ func (q *quotas) add(g *Reservation) {
 
 // withPart returns the grants that have this part, of any rating group.
 func (q *quotas) withPart(part uint64) set {
+	switch {
+	case part == 0:
+		return q.wholeGroup
+	case part>>32 == 1:
+		return q.lowPart.find(uint32(part)) & q.single
+	}
 	return q.lowPart.find(uint32(part)) & q.highPart.find(uint32(part>>32))
 }
 

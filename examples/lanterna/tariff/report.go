@@ -51,7 +51,7 @@ func (q *quotas) recount(d *demand, grants set) (service uint8, used int64) {
 
 // draw takes what each entry has used from the one grant that can cover it, and ends the grants that the entries name.
 func (a *account) draw(q *quotas, demands []demand, b *bill) {
-	spare := a.memo().Spare
+	spare := *a.spare()
 	var ending set
 	for i := range demands {
 		d := &demands[i]
@@ -77,7 +77,7 @@ func (a *account) draw(q *quotas, demands []demand, b *bill) {
 		b.excess[service] += excess
 		spare += excess*d.size - lack
 	}
-	a.memo().Spare = spare
+	*a.spare() = spare
 	for ; ending != 0; ending &= ending - 1 {
 		q.all[bits.TrailingZeros64(uint64(ending))].end(q.number)
 	}

@@ -1,5 +1,7 @@
 package tariff
 
+import "example.com/rulebook/sdk"
+
 // IMSIPrefix makes the account of a CreditRequest stand for that of the SIM whose IMSI follows.
 const IMSIPrefix = "imsi:"
 
@@ -11,6 +13,15 @@ type sim struct {
 	Account string
 	Since   int64 // when it became that account's, or 0 if the account was opened with it; negated if it then had to take it back
 	Retired bool
+}
+
+// A holder is the account that last lost the SIM under an IMSI.
+type holder struct{ Account string }
+
+func (o *office) forgetSIM(e sdk.Entry) {
+	s, _ := o.sims.Get(e)
+	o.holders.Put(e, &holder{s.Account})
+	o.sims.Delete(e)
 }
 
 func (s *sim) isOriginal() bool { return s.Since <= 0 }
@@ -92,6 +103,7 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 		return Swapped{}, errIMSITaken
 	default: // It was given away before its owner had registered it.
 		since = -a.now
+		o.forgetSIM(tx.At(args.IMSI))
 		if other, _ := tx.Get(s.Account); other.IMSI == args.IMSI {
 			other.IMSI = ""
 			tx.Put(s.Account, other)
@@ -156,7 +168,31 @@ func (o *office) resolve(view view, r *CreditRequest) error {
 		return errUnknownAccount
 	}
 	r.Account = s.Account
+	if r.Made == 0 && o.ranForLastHolder(view, r) {
+		return errUnknownAccount
+	}
 	return nil
+}
+
+// ranForLastHolder reports whether another account, which had the request's SIM before, remembers it. A report needs no such check, since it finds no session.
+func (o *office) ranForLastHolder(view view, r *CreditRequest) bool {
+	if r.Kind != "event" && r.Kind != "initial" {
+		return false
+	}
+	last, found := o.holders.Get(view.At(r.IMSI))
+	if !found || last.Account == r.Account {
+		return false
+	}
+	var a account
+	if _, err := o.find(view, last.Account, &a); err != nil {
+		return false
+	}
+	if a.recall(); r.Kind == "event" {
+		return a.checkEventIsNew(r) != nil
+	}
+	this := a.traceOf(r)
+	_, known := a.takeSession(r.Session)
+	return known || a.findTrace(&this) != nil
 }
 
 // isFromOldSIM knows a SIM that was swapped out by its row, or once that has gone, by the account's having been given another.

@@ -145,3 +145,26 @@ func TestWhoTakesAnIMSIBackPaysForNoEarlierUse(t *testing.T) {
 		book.Call("credit_control", report).Declined("unknown_account")
 	}
 }
+
+func TestAnUndatedCopyDoesNotFollowItsIMSIToTheNextHolder(t *testing.T) {
+	book := sdktest.Start(t, "../v6")
+	for _, name := range []string{"ada", "bob"} {
+		book.Call("open", tariff.Lookup{Account: name}).OK(nil)
+		book.Call("topup", tariff.Payment{Account: name, Amount: 1_000_000}).OK(nil)
+	}
+	event := tariff.CreditRequest{
+		Account: tariff.IMSIPrefix + someIMSI, Kind: "event", Session: 7, Kept: 300, Services: []tariff.ServiceUse{{Service: "sms", Want: 2}},
+	}
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: someIMSI}).OK(nil)
+	book.Call("credit_control", event).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: "001010000000002"}).OK(nil)
+	book.Advance(time.Hour)
+	book.Call("swap_sim", tariff.Swap{Account: "bob", IMSI: someIMSI})
+	book.Call("credit_control", event)
+	var bob struct{ Balance int64 }
+	if book.Call("balance", `{"account": "bob"}`).OK(nil).Reply.Decode(&bob); bob.Balance != 1_000_000 {
+		t.Errorf("bob has paid %d for ada's event", 1_000_000-bob.Balance)
+	}
+	event.Session++
+	book.Call("credit_control", event).OK(nil)
+}

@@ -26,7 +26,7 @@ func TestCreditControlAgreesWithTheModel(t *testing.T) {
 		"a final grant", "a skipped number", "spare octets", "256 sessions", "256 reservations",
 		"too_late", "a grant refused with unknown_session", "an ended reservation", "16 events",
 		"a session across a conversion", "a failed request", "a report overtaken by more than 64",
-		"a doubtful report", "an event that may have run undated", "a restated grant",
+		"a doubtful report", "number_reused", "a restated grant",
 		"ambiguous_quota", "a grant refused with ambiguous_quota", "a grant refused with session_closed",
 		"a grant refused with bad_units", "a grant refused with unknown_service",
 	} {
@@ -36,12 +36,12 @@ func TestCreditControlAgreesWithTheModel(t *testing.T) {
 	}
 	way{engine: compiler, batch: 40, workers: 4, bits: 5, rewinds: true, restores: true}.replay(t, h)
 
-	// No reply shows an account's unordered events or its spare octets, so they need a history that keeps asking about them.
+	// No reply shows an account's traces or its spare octets, so they need a history that keeps asking about them.
 	p := creditHistory()
 	p.forgets = true
 	h = record(t, p)
 	t.Logf("%d commands: %v", len(h.steps), h.seen)
-	for _, want := range []string{"a grant refused with too_late", "a grant refused with unknown_session", "insufficient_funds"} {
+	for _, want := range []string{"too_late", "a forgotten date", "a date in a gap", "an event that may have run undated", "a grant refused with unknown_session", "insufficient_funds"} {
 		if h.seen[want] == 0 {
 			t.Errorf("the history of what is forgotten never met %s", want)
 		}
@@ -55,6 +55,7 @@ func (r *recorder) tradeForgotten() {
 	r.disorder(firstAccount+2, 1000)
 	r.disorder(firstAccount+3, 1e6)
 	r.split(firstAccount + 4)
+	r.outlast(firstAccount + 5)
 	r.now += int64(30 * 24 * time.Hour) // the bundles roll over
 }
 
@@ -84,6 +85,35 @@ func (r *recorder) disorder(number uint64, fast int64) {
 				send(g.Uint64N(24), g.Uint32N(2), oneOf(g.customers, 0, start, start+299, start+300, start+fast))
 			}
 		}
+	}
+}
+
+// outlast makes requests over hours and days, so that their traces go. Then it makes others, dated at and beside those.
+func (r *recorder) outlast(number uint64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e9})
+	send := func(kind string, made int64) string {
+		answer, _ := r.callOnce(&model.CreditControlArgs{
+			Account: account, Kind: kind, Session: g.Uint64(), Made: made, Kept: 300, Services: []model.ServiceUse{{Service: "sms", Used: 1, Want: 1}},
+		})
+		return answer.Reason
+	}
+	send("event", 0)
+	dates := []int64{r.now / int64(time.Second)}
+	for range 150 {
+		r.now += int64(oneOf[time.Duration](g.customers, 0, 1, 10, 3599, 3600, 43200) * time.Second)
+		dates = append(dates, r.now/int64(time.Second))
+		for _, kind := range []string{"event", "update"} {
+			send(kind, dates[len(dates)-1])
+			if send(kind, oneOf(g.customers, dates...)+g.Int64N(3)-1) == "too_late" {
+				r.seen["a forgotten date"]++
+			} else {
+				r.seen["a date in a gap"]++
+			}
+		}
+	}
+	if send("event", 1) == "too_late" {
+		r.seen["an event that may have run undated"]++
 	}
 }
 

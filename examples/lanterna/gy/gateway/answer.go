@@ -82,10 +82,11 @@ func (c *call) answerOf(r *credit.Request, ran *client.Answer, reply *tariff.Cre
 			Index: ran.Index, Version: ran.Version, Time: ran.Time, Outcome: string(ran.Outcome), Charged: reply.Charged, Balance: reply.Balance,
 		}
 	}
-	switch {
-	case r.Kind == credit.Event && len(reply.Grants) > 0 && reply.Grants[0].Refusal != "": // an event is served whole or not at all
+	if r.Kind == credit.Event && len(reply.Grants) > 0 && reply.Grants[0].Refusal != "" { // an event is served whole or not at all
 		answer.Reason = reply.Grants[0].Refusal
 		answer.Result = resultOf(answer.Reason)
+	}
+	switch {
 	case answer.Result == diam.Success || answer.Result == credit.LimitReached:
 		c.addGrants(answer, r, reply)
 	case answer.Result == credit.RatingFailed && len(r.Services) > 0: // the reason is that of the first which asked

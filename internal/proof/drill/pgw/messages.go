@@ -77,9 +77,9 @@ func replyOf(request *credit.Request, a *credit.Answer) (_ *model.CreditControlR
 	if a.Receipt.Outcome != "ok" {
 		return reply, declinesSoundly(request, a)
 	}
-	sound = a.Result == diam.Success
+	sound = a.Result == results[a.Reason] // an event fails with its entries
 	if request.Kind != credit.Event {
-		reply.ValidFor = validity
+		sound, reply.ValidFor = a.Result == diam.Success, validity
 	}
 	for _, g := range a.Grants {
 		grant := model.Grant{Final: g.Final, Refusal: a.Reason} // a request of the drill has only one service

@@ -1,0 +1,35 @@
+# What an account remembers of its requests
+
+Seven open bugs of credit control had one cause. An account knew 16 events and 4 closed sessions, however young, and of all else only the highest date.
+Each fix had added another date: `unordered`, `forgotten`, `handover` and `lead`. An event that was declined left nothing, and a number that had run said nothing of what had run under it.
+
+The target load sends 11,400 events and 42,000 requests of sessions a second to 30 million accounts, or 33 and 121 a day to each. The state is 9 GB before any of them.
+
+| Option | Cost, by arithmetic | Verdict |
+|---|---|---|
+| A row and a timer for each request, for a day | 4.6 billion rows of about 60 bytes: 280 GB, which is above the largest quota. 53,000 timers a second, where the background runs 50,000. v1 to v4 would need parts | Simplest, and it cannot run |
+| Receipts of a day | The same bytes, and they belong to one caller's name | No |
+| Every request in its account, for a day | 2.6 KB each, 78 GB. The busiest account would pass 64 KiB in three seconds | No |
+| Fingerprints of 32 bits | 18 GB, and some 150 sound requests a day would be refused by chance | No |
+| **Traces in the account, by age and count, and spans of dates for the rest** | See below | Chosen |
+
+A trace of an event lasts a day, and that of a session's request an hour, since its session knows most copies anyway. Each sort has at most 256, which is what the fuel of the costliest request allows.
+
+One highest date would have refused a busy account's whole backlog after an outage, as soon as a later request was forgotten. An outage is a gap in the dates, so the account keeps four spans, and joins the nearest.
+That also sets a fast clock's dates apart, with no rule of their own. Events and sessions have separate spans, or a data session would cover every stored message's date.
+
+A trace does not depend on the caller. Only what is forgotten within five minutes still rests on receipts, and so on the name.
+
+**Measured,** on one account that ran 33 events and 33 sessions of four requests a day, against release 1.3.0's v1:
+
+| | 1.3.0 | Now |
+|---|--:|--:|
+| Bytes of the record, without a subscriber, estimated from its fields | 365 | 882 |
+| Fuel of a session's request | 23,000 | 39,000 |
+
+So 30 million accounts that keep up the full rate over Diameter all day need about 16 GB more. Accounts that use no credit control are as before. The costliest request that the search finds takes 943,000 fuel, and took 937,000.
+It first took 972,000, so a single service's grants are now found with one look-up. Splitting `grant`, to spare refusals the fuel of reserving, gained nothing.
+
+The layouts are fixed, so that the rules can be rolled back. Traces therefore lie in the field `unordered`, where the earlier rules even recognize the events, and spans lie in `remainders`. A checksum shows whether earlier rules have run since.
+
+**What stays.** [No bounded memory](bugs/late-diameter-requests.md) tells every forgotten request from a new one. `TestALateRequestDatedAmongForgottenOnesIsRefusedAndChargesNothing` and `TestAnUndatedEventIsKnownForADayAnd256Others` show where that begins.
