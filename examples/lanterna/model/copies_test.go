@@ -4,7 +4,7 @@ import "testing"
 
 func TestAReusedNumberIsNoRepeat(t *testing.T) {
 	s := newStory(t)
-	s.do(cc("initial", 1, 0), cc("update", 1, 2))
+	s.do(dated(noon, cc("initial", 1, 0)), dated(noon, cc("update", 1, 2)))
 	for _, number := range []uint32{0, 2} {
 		s.declines(cc("termination", 1, number), "number_reused")
 		s.declines(dated(noon+121, cc("update", 1, number)), "number_reused")

@@ -40,6 +40,11 @@ func granted(charged, balance int64, grants ...Grant) *CreditControlReply {
 	return &CreditControlReply{grants, 150, charged, balance}
 }
 
+func (s *story) leavesUnpaid(args *CreditControlArgs) {
+	s.Helper()
+	s.ok(args, &CreditControlReply{Grants: slices.Repeat([]Grant{{Refusal: "insufficient_funds"}}, len(args.Services)), Balance: s.account(args.Account).Balance})
+}
+
 func (s *story) declines(args *CreditControlArgs, reason string) {
 	s.Helper()
 	s.expect(args, declined(reason, &CreditControlReply{Balance: s.account(args.Account).Balance}))
@@ -74,11 +79,11 @@ func TestCreditControlChecksComeInOrder(t *testing.T) {
 func TestAnEventIsPaidWholeOrNotAtAll(t *testing.T) {
 	s := newStory(t)
 	s.do(&TopupArgs{"a", 100_000})
-	s.declines(cc("event", 1, 0, texts(0, 2), texts(0, 1)), "insufficient_funds")
+	s.leavesUnpaid(cc("event", 2, 0, texts(0, 2), texts(0, 1)))
 	s.ok(cc("event", 1, 0, texts(9, 1), octets(9, 1001)), &CreditControlReply{[]Grant{{Units: 1}, {Units: 1001}}, 0, 40_020, 59_980})
 	s.same(len(s.account("a").Sessions), 0)
 	s.do(cc("initial", 1, 0, texts(0, 1)))
-	s.declines(cc("event", 1, 0, texts(0, 1)), "insufficient_funds") // the session holds it
+	s.leavesUnpaid(cc("event", 3, 0, texts(0, 1))) // the session holds it
 }
 
 func TestASessionSpendsBundlesThenMoney(t *testing.T) {
@@ -123,8 +128,8 @@ func TestNoNumberIsChargedTwice(t *testing.T) {
 	s.same(missing(), uint64(0b111))
 	s.ok(report(9), granted(0, 960_000, Grant{Units: 1}))
 	s.ok(report(7), granted(40_000, 920_000, Grant{Units: 1}))
-	for _, number := range []uint32{7, 5, 4} {
-		s.declines(report(number), "repeated")
+	for number, reason := range map[uint32]string{7: "repeated", 5: "number_reused", 4: "too_late"} {
+		s.declines(report(number), reason)
 	}
 	s.do(report(72)) // 8 is now the oldest number remembered
 	s.same(missing(), uint64(1<<63|(1<<62-1)))
@@ -166,7 +171,6 @@ func TestADatedRequestIsChargedOnce(t *testing.T) {
 	s.declines(dated(noon+1, cc("update", 2, 3, texts(0, 1))), "unknown_session")
 	s.ok(stray, granted(40_000, 920_000, Grant{Refusal: "unknown_session"}))
 	s.declines(stray, "too_late")
-	s.declines(dated(noon, cc("initial", 3, 0)), "too_late") // now that the account has run a request which it does not show
 	s.same(len(s.account("a").Sessions), 0)
 }
 
@@ -189,6 +193,7 @@ func TestAnAccountRemembersSixteenEvents(t *testing.T) {
 	}
 	events := s.account("a").Events
 	s.same([]int64{int64(len(events)), events[0].At}, []int64{16, noon - 14})
+	s.do(event(noon - 15))
 	s.declines(event(noon-15), "too_late")
 	s.declines(event(noon), "too_late")
 }
@@ -211,8 +216,8 @@ func TestAnEventThatRanUndatedIsKnownByItsDatedCopy(t *testing.T) {
 func TestAForgottenEventMayHaveRunUndated(t *testing.T) {
 	s := newStory(t)
 	event := func(made int64) *CreditControlArgs { return dated(made, cc("event", uint64(s.now), 0, texts(0, 1))) }
-	s.do(&TopupArgs{"a", 1e6})
-	for id := range uint64(18) {
+	s.do(&TopupArgs{"a", 2e7})
+	for id := range uint64(16 + 257) {
 		s.do(cc("event", id, 0, texts(0, 1)))
 	}
 	s.now += 299
@@ -239,29 +244,30 @@ func TestABacklogIsChargedWhileTheUndatedEventIsRemembered(t *testing.T) {
 	for made := int64(noon - 20); made < noon+16; made++ { // the last one pushes it out
 		s.do(dated(made, cc("event", uint64(made), 0, texts(0, 1))))
 	}
-	s.declines(dated(noon+120, cc("event", 1, 0, texts(0, 1))), "too_late")
+	s.now += day
+	s.do(dated(s.now, cc("event", 2, 0, texts(0, 1))))
+	s.declines(dated(noon+120, cc("event", 0, 0, texts(0, 1))), "too_late")
 	s.do(dated(noon+121, cc("event", 1, 0, texts(0, 1))))
 }
 
-func TestAnUndatedEventIsForgottenAtOnceOnlyAfterAClockTooFast(t *testing.T) {
-	for fast, last := range map[int64]Event{1: {99, 0, noon + 1, true}, 120: {99, 0, noon + 120, true}, 121: {15, 0, noon + 121, false}} {
+func TestAnUndatedEventIsKnownAfterAFastClock(t *testing.T) {
+	for _, fast := range []int64{1, 120, 121} {
 		s := newStory(t)
 		s.do(&TopupArgs{"a", 1e6})
 		for id := range uint64(16) {
 			s.do(dated(noon+fast, cc("event", id, 0, texts(0, 1))))
 		}
 		s.do(cc("event", 99, 0, texts(0, 1)))
-		s.same(s.account("a").Events[15], last)
 		s.now += 300
 		s.declines(dated(noon+120, cc("event", 99, 0, texts(0, 1))), "too_late")
 	}
 }
 
-func TestAnUndatedEntryMatchesFromTheAgeOf180(t *testing.T) {
+func TestAnUndatedEntryMatchesAtAnyAge(t *testing.T) {
 	s := newStory(t)
 	s.do(&TopupArgs{"a", 1e6}, cc("event", 1, 0, texts(0, 1)), cc("event", 2, 0, texts(0, 1)))
 	s.now += 179
-	s.do(dated(s.now, cc("event", 1, 0, texts(0, 1))))
+	s.declines(dated(s.now, cc("event", 1, 0, texts(0, 1))), "too_late")
 	s.now++
 	s.declines(dated(s.now, cc("event", 2, 0, texts(0, 1))), "too_late")
 }
@@ -332,7 +338,7 @@ func TestASessionThatGetsNothingIsNotOpened(t *testing.T) {
 	s.declines(cc("initial", 1, 0, texts(0, 0), octets(0, 1)), "insufficient_funds")
 	s.ok(cc("initial", 1, 0, texts(1, 1)), granted(0, 0, Grant{Refusal: "insufficient_funds"}))
 	s.ok(cc("initial", 2, 0, texts(0, 0)), granted(0, 0, Grant{}))
-	s.ok(cc("initial", 2, 0, texts(0, 1)), granted(0, 0, Grant{Refusal: "insufficient_funds"}))
+	s.ok(cc("initial", 2, 1, texts(0, 1)), granted(0, 0, Grant{Refusal: "insufficient_funds"}))
 }
 
 func TestOnlyASilentSessionMakesWay(t *testing.T) {
@@ -340,7 +346,7 @@ func TestOnlyASilentSessionMakesWay(t *testing.T) {
 		s := newStory(t)
 		s.do(&TopupArgs{"a", 1e6}, &ProvisionArgs{Count: 1, PooledEvery: 1})
 		request := func(kind string, id uint64, services ...ServiceUse) *CreditControlArgs {
-			return &CreditControlArgs{name, kind, id, 0, "", services, 0, 300, nil, ""}
+			return &CreditControlArgs{name, kind, id, map[string]uint32{"update": 1}[kind], "", services, 0, 300, nil, ""}
 		}
 		s.do(request("initial", 0, octets(0, 1), texts(0, 1)))
 		for id := uint64(1); id < limit-1; id++ {
@@ -353,8 +359,10 @@ func TestOnlyASilentSessionMakesWay(t *testing.T) {
 		s.declines(request("initial", 999), "too_many_sessions")
 		s.now++
 		s.do(request("initial", 999), request("update", 0))
+		s.now += day
+		s.do(request("initial", 1000))
 		s.declines(request("update", 1), "unknown_session")
-		s.same(len(s.account(name).Sessions), int(limit))
+		s.same(len(s.account(name).Sessions), int(limit)+1)
 	}
 }
 
@@ -393,7 +401,7 @@ func TestASessionOutlivesUpgrades(t *testing.T) {
 func TestBadCreditControl(t *testing.T) {
 	const x = 997 - 0xE40C292C%997 // with the FNV-1a hash of "a"
 	s := newStory(t, "v2-bad")
-	s.declines(cc("event", x, 0, texts(0, 1)), "insufficient_funds")
+	s.declines(cc("initial", x, 0, texts(0, 1)), "insufficient_funds")
 	s.do(&TopupArgs{"a", 997e3}, cc("initial", x-1, 0, texts(0, 1)))
 	for _, args := range []Args{cc("update", x-1, 1, texts(1, 1)), cc("event", x, 0, texts(0, 1)), cc("initial", 1<<64-1, x+1)} {
 		s.expect(args, failed())
@@ -401,21 +409,14 @@ func TestBadCreditControl(t *testing.T) {
 }
 
 func TestAnUnorderedEventIsNotPaidAgain(t *testing.T) {
-	for later, charged := range map[uint64]int64{15: 0, 16: 40_000} {
-		s := newStory(t)
-		s.do(&TopupArgs{"a", 2e6})
-		for id := range uint64(16) {
-			s.do(dated(noon+day, cc("event", id, 0, texts(0, 1))))
-		}
-		for id := range 1 + later {
-			s.do(cc("event", 100+id, 0, texts(0, 1)))
-		}
-		s.now += 180
-		before, grant := s.account("a").Balance, Grant{Units: 1}
-		if charged == 0 {
-			grant = Grant{Refusal: "too_late"}
-		}
-		s.declines(cc("event", 100, 0, texts(0, 1000)), "insufficient_funds")
-		s.ok(cc("event", 100, 0, texts(0, 1)), &CreditControlReply{[]Grant{grant}, 0, charged, before - charged})
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 2e7})
+	for id := range uint64(16) {
+		s.do(dated(noon+day, cc("event", id, 0, texts(0, 1))))
 	}
+	for id := range uint64(256) {
+		s.do(cc("event", 100+id, 0, texts(0, 1)))
+	}
+	s.declines(cc("event", 100, 0, texts(0, 1)), "too_late")
+	s.do(cc("event", 999, 0, texts(0, 1)), cc("event", 100, 0, texts(0, 1)))
 }

@@ -22,6 +22,7 @@ type sims struct {
 	mu     sync.Mutex
 	byIMSI map[string]sim
 	seeded map[uint64]uint64 // original SIMs in use, which may be one for every account: its number, by imsiKey
+	last   map[string]string // holders
 	forget map[string]int64  // the timers that are set
 }
 
@@ -72,9 +73,10 @@ func (all *sims) nextDue() int64 {
 }
 
 func (all *sims) copyTo(c *sims) {
+	c.last = maps.Clone(all.last)
 	c.byIMSI, c.seeded, c.forget = maps.Clone(all.byIMSI), maps.Clone(all.seeded), maps.Clone(all.forget)
 }
 
 func (all *sims) equal(other *sims) bool {
-	return maps.Equal(all.byIMSI, other.byIMSI) && maps.Equal(all.seeded, other.seeded) && maps.Equal(all.forget, other.forget)
+	return maps.Equal(all.byIMSI, other.byIMSI) && maps.Equal(all.seeded, other.seeded) && maps.Equal(all.forget, other.forget) && maps.Equal(all.last, other.last)
 }
