@@ -116,6 +116,12 @@ func (a *account) mayHaveRunUndated(r *CreditRequest, last uint32) bool {
 // noteCaller notices a change of name. Receipts are private to a name, so those of the earlier requests answer no copy any more.
 // The dates from a fast clock get a span of their own, or they would cast doubt on all that a true clock is about to date.
 func (a *account) noteCaller(name string) {
+	for i := range len(name) {
+		if name[i] == '+' { // A successor has the receipts of the name before that.
+			name = name[:i]
+			break
+		}
+	}
 	p, mark := a.past, 1<<32|uint64(fnv1a(name))
 	if p.caller != 0 && p.caller != mark {
 		p.foreign = append(p.foreign[:0], span{0, uint32(a.now)})

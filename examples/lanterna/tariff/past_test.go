@@ -67,6 +67,15 @@ func TestAFastClockStopsNothingOnABusyAccountUnderANewName(t *testing.T) {
 	}
 }
 
+func TestASuccessorIsNoOtherCaller(t *testing.T) {
+	n := newNetwork(t)
+	n.bustle()
+	for _, r := range n.aSecondEach(1) {
+		n.CallAs("dev-2", "credit_control", r).Declined("too_late")
+		n.CallAs("dev+2", "credit_control", r).OK(nil)
+	}
+}
+
 // This is the limit of any bounded memory.
 func TestALateRequestDatedAmongForgottenOnesIsRefusedAndChargesNothing(t *testing.T) {
 	n := newNetwork(t)
