@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // A past is never changed in place.
@@ -108,6 +109,7 @@ func (c *command) mayHaveRunUndated(args *CreditControlArgs, t int64) bool {
 
 // noteCaller notes a change of caller, which hides the receipts of all that has run.
 func (a *account) noteCaller(name string, now int64) {
+	name, _, _ = strings.Cut(name, "+")
 	mark := 1<<32 + hash(name)
 	if a.caller != 0 && a.caller != mark {
 		log := a.events()
