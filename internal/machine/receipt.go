@@ -77,4 +77,6 @@ func (h *Halt) Error() string { return fmt.Sprintf("halted before index %d: %v",
 func (h *Halt) Unwrap() error { return h.Cause }
 
 // Damaged reports whether the trouble lies in this copy of the state, so that a sound copy would get past it.
-func (h *Halt) Damaged() bool { return errors.Is(h.Cause, sandbox.ErrDamagedRecord) }
+func (h *Halt) Damaged() bool {
+	return errors.Is(h.Cause, sandbox.ErrDamagedRecord) || errors.Is(h.Cause, sandbox.ErrDamagedModule)
+}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 // programs compiles each module once, whichever lane asks first.
 type programs struct {
 	load    func([]byte, sandbox.Options) (*sandbox.Program, error)
+	log     *slog.Logger
 	stopped <-chan struct{} // the loop, which must not take this for a failure of the host; nil outside a replica
 
 	mu        sync.Mutex
@@ -31,7 +33,7 @@ type program struct {
 }
 
 func newPrograms() *programs {
-	return &programs{byHash: map[protocol.Hash]*program{}, load: sandbox.Load}
+	return &programs{byHash: map[protocol.Hash]*program{}, load: sandbox.Load, log: slog.Default()}
 }
 
 // Load gives up once the loop has stopped. A compilation cannot be interrupted, so each has a goroutine that nothing need wait for.
@@ -60,10 +62,19 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	// One worker is this goroutine, on which a panic of the compiler is an error. On any other it would end the process.
 	options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1, Beside: ps.beside, Share: shareImage}
+	options.Setback = func(err error) {
+		ps.log.Warn("could not compile a part of the rules, so calls may be slower here", "module", h, "error", err)
+		if p.rest != nil {
+			p.rest.Reset(settling)
+		}
+	}
 	if !ps.needWhole() && roomToInterpret() {
 		options.Later = p.later
 	}
 	beside(options.Workers, func() { p.Program, p.err = ps.load(wasm, options) })
+	if p.err != nil && protocol.HashOf(wasm) != h {
+		p.err = sandbox.ErrDamagedModule
+	}
 	ps.mu.Lock()
 	if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 		delete(ps.byHash, h) // the host's trouble may pass

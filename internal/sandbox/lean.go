@@ -40,15 +40,23 @@ func (f *fallback) noteQuit() {
 // NeedsWhole reports whether the rules have finished a call that their lean form could not. Their next version had better be loaded without Options.Later.
 func (p *Program) NeedsWhole() bool { return p.whole.needed.Load() }
 
-// addLean gives a program that has started its lean form. If the interpreter started it, that is to be replaced, unless the compiler then fails.
+// addLean gives a program that has started its lean form. If the interpreter started it, that is to be replaced.
 func (p *Program) addLean(interpreted bool, o Options) {
 	compile := func() { p.whole.replace(p.module, o) }
-	switch suffices, _ := p.compileLean(o); { // A version must run even if its lean form is too much to compile, or fails to.
+	suffices, err := p.compileLean(o)
+	o.report(err) // A version must run even if its lean form is too much to compile, or fails to.
+	switch {
 	case !interpreted:
 	case suffices:
 		p.whole.hurry = o.Later(compile)
 	default:
 		compile()
+	}
+}
+
+func (o *Options) report(err error) {
+	if err != nil && o.Setback != nil {
+		o.Setback(err)
 	}
 }
 
@@ -81,11 +89,15 @@ func (f *fallback) replace(module *meter.Module, o Options) {
 		return
 	}
 	compiled, err := compileWhole(module, o)
+	if err != nil {
+		o.report(err)
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.settled {
 		compiled.close()
-	} else if err == nil {
+	} else {
 		f.form.Store(compiled)
 	}
 	f.settled = true

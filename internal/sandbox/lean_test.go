@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"example.com/rulebook/internal/sandbox/meter"
 )
 
 func never(func()) (hurry func(bool)) { return func(bool) {} }
@@ -197,5 +199,22 @@ func TestAProgramMayBeClosedWhileItsOtherFormsAreCompiled(t *testing.T) {
 	p.lean = nil
 	if _, err := p.NewInstance(); err == nil {
 		t.Error("the whole form is still open")
+	}
+}
+
+func TestACompilationThatFailsLaterIsReportedAndCanBeRepeated(t *testing.T) {
+	var compile func()
+	var setbacks int
+	p := must(Load(unruly(t), Options{Setback: func(error) { setbacks++ }, Later: func(rest func()) func(bool) {
+		compile = rest
+		return func(bool) {}
+	}}))(t)
+	defer p.Close()
+	interpreter, sound := p.whole.form.Load(), *p.module
+	*p.module = meter.Module{}
+	compile()
+	*p.module = sound
+	if compile(); setbacks != 1 || p.whole.form.Load() == interpreter {
+		t.Errorf("it reported %d failures, and is still interpreted: %v", setbacks, p.whole.form.Load() == interpreter)
 	}
 }

@@ -65,6 +65,14 @@ func (p *Pool) Peek(a Addr) []byte {
 	return p.data(id)[offset:]
 }
 
+// PeekIfThere is Peek at an address that may be damaged. It returns nil if that is in no page.
+func (p *Pool) PeekIfThere(a Addr) []byte {
+	if id, offset := a.split(); p.exists(id) && offset < Size {
+		return p.data(id)[offset:]
+	}
+	return nil
+}
+
 // Has reports whether n bytes can be read at an address, which may be damaged.
 func (p *Pool) Has(a Addr, n int) bool {
 	id, offset := a.split()

@@ -36,7 +36,15 @@ func cellSize(bodySize int) int { return padded(cellHeader + bodySize) }
 // A head is the first unit of a cell, which never lies across pages.
 type head [unit]byte
 
-func headOf(pool *pages.Pool, s pages.Slot) *head { return (*head)(pool.Peek(cellOf(s))) }
+// cellAt returns a slot's cell, to the end of its page. If a damaged slot leads nowhere, that is a head which holds no body.
+func cellAt(pool *pages.Pool, s pages.Slot) []byte {
+	if cell := pool.PeekIfThere(cellOf(s)); cell != nil {
+		return cell
+	}
+	return make([]byte, unit)
+}
+
+func headOf(pool *pages.Pool, s pages.Slot) *head { return (*head)(cellAt(pool, s)) }
 
 func (h *head) size() uint16 { return binary.LittleEndian.Uint16(h[:]) }
 
@@ -88,7 +96,7 @@ func peek(pool *pages.Pool, s pages.Slot) (room int, header body) {
 
 // read returns a slot's body, in place or in *scratch.
 func read(pool *pages.Pool, s pages.Slot, scratch *[]byte) body {
-	cell := pool.Peek(cellOf(s))
+	cell := cellAt(pool, s)
 	if b := inPlace(cell); b != nil {
 		return b
 	}
@@ -114,9 +122,21 @@ func appendStored(dst []byte, pool *pages.Pool, s pages.Slot) ([]byte, bool) {
 	return h.appendBody(dst, pool, cellOf(s)), true
 }
 
+// reachable reports whether the body has a length that a record can have, and its part in the cell lies on a chain.
+func (h *head) reachable(pool *pages.Pool, at pages.Addr) bool {
+	inCell := cellHeader + h.header().size()
+	if h.continued() {
+		inCell = max(h.room(), unit+1)
+	}
+	return h.header().valueLen() <= MaxValue && pool.Has(at, inCell)
+}
+
 // appendBody needs the head's own address. What damage has put out of reach reads as zeros, which spoils the sum like any other.
 func (h *head) appendBody(dst []byte, pool *pages.Pool, at pages.Addr) []byte {
 	size := h.header().size()
+	if !h.reachable(pool, at) {
+		return append(dst, make([]byte, bodyHeader)...)
+	}
 	if !h.continued() {
 		return pool.Copy(dst, at+cellHeader, size)
 	}
@@ -132,7 +152,7 @@ func (h *head) appendBody(dst []byte, pool *pages.Pool, at pages.Addr) []byte {
 
 // hasKey reports whether a slot's record has a key.
 func hasKey(pool *pages.Pool, s pages.Slot, key []byte, scratch *[]byte) bool {
-	cell := pool.Peek(cellOf(s))
+	cell := cellAt(pool, s)
 	h, start := (*head)(cell), cellHeader+bodyHeader
 	if h.continued() {
 		start = unit

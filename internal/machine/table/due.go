@@ -226,7 +226,7 @@ func (t *Table) slotsBetween(room *pages.Slots, p *partition, first, last uint32
 func prefetchTimers(pool *pages.Pool, slots []pages.Slot) {
 	const start = 48
 	for _, s := range slots {
-		cell := pool.Peek(cellOf(s))
+		cell := cellAt(pool, s)
 		pages.WillRead(cell[:min(start, len(cell))])
 	}
 }
