@@ -81,7 +81,7 @@ func (r *Records) measure() {
 
 // some names a number of the records that were tried, and says if those were only a sample.
 func (r *Records) some(n uint64) string {
-	text := words.Count(n) + " of " + words.Counted(r.Sampled, "record")
+	text := words.Count(n) + " of " + words.Counted(r.Sampled, "key")
 	if r.Sampled < r.Total {
 		text += fmt.Sprintf(" (a sample of %s)", Percent(r.SampledShare))
 	}
@@ -221,7 +221,7 @@ func (p *Plan) Verdict() string {
 	}
 	differ, failures := p.Commands.Differences()
 	r := &p.Records
-	verdict += fmt.Sprintf(" at index %d: %d of %d records tried (%s)", p.Index, r.Sampled, r.Total, Percent(r.SampledShare))
+	verdict += fmt.Sprintf(" at index %d: %d of %d keys tried (%s)", p.Index, r.Sampled, r.Total, Percent(r.SampledShare))
 	if len(r.Fields) > 0 && r.Fields[0].Emptied > 0 {
 		verdict += fmt.Sprintf("; empties %s in %d", r.Fields[0].Name, r.Fields[0].Emptied)
 	}

@@ -3,6 +3,7 @@ package status
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -11,6 +12,11 @@ type Entries struct {
 	Tables []Table `json:"tables,omitempty"`
 	Timers *Timers `json:"timers,omitempty"` // missing if the rules have never had any
 	Job    *Job    `json:"job,omitempty"`    // the latest
+}
+
+// HasOtherKeys reports whether a table has rows that may lie under keys with no record.
+func (e *Entries) HasOtherKeys() bool {
+	return slices.ContainsFunc(e.Tables, func(t Table) bool { return t.Rows > 0 && t.Name != "record" && t.Parent == "" && t.State != Kept })
 }
 
 // TableList is what GET /v1/tables answers.

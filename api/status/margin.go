@@ -1,6 +1,9 @@
 package status
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Margin says how much more the cluster can take, as one serving voter sees it.
 type Margin struct {
@@ -18,6 +21,8 @@ type Margin struct {
 	Counted map[string]Counted `json:"counted,omitempty"`
 	// Hung names those that serve, but count for nothing, since their disks hang.
 	Hung []string `json:"hung_disks,omitempty"`
+	// HungMajority says that no majority is left without those, so that no call is answered.
+	HungMajority bool `json:"hung_majority,omitempty"`
 	// DisksFull says that every call is refused as disk_full.
 	DisksFull bool `json:"disks_full,omitempty"`
 	// Batch is the last that this voter has released.
@@ -26,6 +31,16 @@ type Margin struct {
 
 // DiskHangs reports whether this replica serves only by what the others save.
 func (s *Status) DiskHangs() bool { return s.Margin != nil && slices.Contains(s.Margin.Hung, s.Name) }
+
+// Answers reports whether this replica serves, and the disks that its answers need do not hang.
+func (s *Status) Answers() bool {
+	return s.State == Serving && (s.Margin == nil || !s.Margin.HungMajority)
+}
+
+// Stall says why no call is answered, given HungMajority.
+func (m *Margin) Stall() string {
+	return "no call is answered, since the disks of " + strings.Join(m.Hung, ", ") + " hang. Mend them, or bring back the missing voters"
+}
 
 // Counted is what is known of a member that counts.
 type Counted struct {

@@ -90,7 +90,7 @@ type Status struct {
 	Time      time.Time  `json:"time"`   // the cluster's
 	Digest    Digest     `json:"digest"` // empty until it has released something in History
 	Migration *Migration `json:"migration"`
-	// Layouts counts this replica's records by layout.
+	// Layouts counts the keys by layout, also those that have only a row of another table.
 	Layouts   map[uint32]uint64 `json:"layouts"`
 	Bytes     uint64            `json:"bytes"`
 	Busy      float64           `json:"busy"` // the share of its time that it spends executing

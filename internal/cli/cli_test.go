@@ -29,10 +29,10 @@ func TestTimeLeft(t *testing.T) {
 		converted, stuck uint64
 		want             string
 	}{
-		{1_000, 0, "1,000 of 1,001,000 records (0%)"},
-		{101_000, 0, "101,000 of 1,001,000 records (10%), about 1m30s left"},
-		{1_000_998, 1, "1,000,998 of 1,001,000 records (99%), 1 stuck, about 1s left"},
-		{1_000_999, 1, "1,000,999 of 1,001,000 records (99%), 1 stuck"},
+		{1_000, 0, "1,000 of 1,001,000 keys (0%)"},
+		{101_000, 0, "101,000 of 1,001,000 keys (10%), about 1m30s left"},
+		{1_000_998, 1, "1,000,998 of 1,001,000 keys (99%), 1 stuck, about 1s left"},
+		{1_000_999, 1, "1,000,999 of 1,001,000 keys (99%), 1 stuck"},
 	} {
 		p := client.Progress{Phase: client.Migrating, Total: 1_001_000, Converted: c.converted, Stuck: c.stuck}
 		if got := g.describe(p, began.Add(10*time.Second)); got != c.want {

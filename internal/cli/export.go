@@ -105,8 +105,12 @@ func (c *exportCommand) withState(ctx context.Context, out *output, use func(sta
 }
 
 func (r *exportReport) show(w io.Writer) {
+	each := "record"
+	if len(r.Rows) > 0 && r.Rows["record"] != r.Records {
+		each = "key"
+	}
 	fmt.Fprintf(w, "Wrote %s (%s bytes): %s in layout %d, at index %s, logged at %s.\n",
-		r.File, count(uint64(r.Size)), counted(r.Records, "record"), r.Layout, count(r.Index), r.Time.Format(time.RFC3339Nano))
+		r.File, count(uint64(r.Size)), counted(r.Records, each), r.Layout, count(r.Index), r.Time.Format(time.RFC3339Nano))
 	if r.Converted > 0 {
 		fmt.Fprintf(w, "A migration is under way, so %s of them were converted here.\n", count(r.Converted))
 	}

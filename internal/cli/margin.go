@@ -31,6 +31,9 @@ func showMargin(w io.Writer, s *client.Status) {
 	if len(m.Hung) > 0 {
 		fmt.Fprintf(w, "The disk hangs, so it counts towards no majority: %s\n", strings.Join(m.Hung, ", "))
 	}
+	if m.HungMajority {
+		return
+	}
 	if m.Spare > 0 {
 		fmt.Fprintf(w, "Voters to spare: %d. Any one may be restarted now.\n", m.Spare)
 	} else {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -47,6 +48,15 @@ func (r roster) observers() roster { return r.where(func(m member) bool { return
 
 func (r roster) serving() roster {
 	return r.where(func(m member) bool { return m.is(status.Serving) })
+}
+
+// stall is nil unless voters serve, and each of them says that the disks which a majority needs hang.
+func (r roster) stall() error {
+	serving := r.voters().serving()
+	if len(serving) == 0 || slices.ContainsFunc(serving, func(m member) bool { return m.Status.Answers() }) {
+		return nil
+	}
+	return errors.New(serving[0].Status.Margin.Stall())
 }
 
 // find returns the named member, and an error unless it gave its status.

@@ -75,7 +75,7 @@ func (r roster) outage() error {
 	}
 	for _, m := range r {
 		if m.is(status.Serving) || m.votes() && slices.ContainsFunc(m.Status.Peers, r.servesUnasked) {
-			return nil
+			return r.stall()
 		}
 	}
 	return errors.New("no majority serves. Start any voters that are down, and do what the reasons above say")
@@ -114,8 +114,12 @@ func (r roster) show(w io.Writer) {
 	fmt.Fprintf(w, "\nHistory: %s\n", lead.History)
 	showMargin(w, lead)
 	showChanges(w, lead.Voters)
+	held := "Records"
+	if lead.HasOtherKeys() {
+		held = "Keys"
+	}
 	for _, layout := range slices.Sorted(maps.Keys(lead.Layouts)) {
-		fmt.Fprintf(w, "Records in layout %d: %s\n", layout, count(lead.Layouts[layout]))
+		fmt.Fprintf(w, "%s in layout %d: %s\n", held, layout, count(lead.Layouts[layout]))
 	}
 	if m := lead.Migration; m != nil {
 		showMigration(w, m)
@@ -217,5 +221,5 @@ func (r roster) notes() (notes []string) {
 }
 
 func share(done, total uint64) string {
-	return fmt.Sprintf("%s of %s records (%d%%)", count(done), count(total), 100*done/max(total, 1))
+	return fmt.Sprintf("%s of %s keys (%d%%)", count(done), count(total), 100*done/max(total, 1))
 }

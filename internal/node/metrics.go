@@ -19,7 +19,7 @@ var readings = []struct {
 	help  string
 	value func(*status.Status) uint64
 }{
-	{"serving", gauge, "1 if the replica answers commands.", func(s *status.Status) uint64 { return flag(s.State == status.Serving) }},
+	{"serving", gauge, "1 if the replica answers commands.", func(s *status.Status) uint64 { return flag(s.Answers()) }},
 	{"halted", gauge, "1 if the replica has halted.", func(s *status.Status) uint64 { return flag(s.State == status.Halted) }},
 	{"leader", gauge, "1 if the replica leads.", func(s *status.Status) uint64 { return flag(s.Role == status.Leader) }},
 	{"alarms", gauge, "The alarms in the replica's status.", func(s *status.Status) uint64 { return uint64(len(s.Alarms)) }},
@@ -36,7 +36,7 @@ var readings = []struct {
 	{"lag_commands", gauge, "How far the furthest voter that it hears is ahead of it.", lag},
 	{"version", gauge, "The active version of the rules.", func(s *status.Status) uint64 { return uint64(s.Version) }},
 	{"digest_index", gauge, "The index of the last attested digest.", func(s *status.Status) uint64 { return s.Digest.Index }},
-	{"records", gauge, "The records, in all layouts.", records},
+	{"records", gauge, "The keys, in all layouts. Those with only a row of another table count too.", records},
 	{"state_bytes", gauge, "The size of all keys and records.", func(s *status.Status) uint64 { return s.Bytes }},
 	{"receipts", gauge, "The receipts kept for resends.", func(s *status.Status) uint64 { return s.Receipts }},
 	{"unconverted_records", gauge, "The records that a migration has yet to convert, the stuck ones included.",

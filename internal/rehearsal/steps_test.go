@@ -106,8 +106,8 @@ func TestARetriedTimerChangesNoTotalOfTheUpgrade(t *testing.T) {
 func TestTableAndTimerMeetAVersionThatLacksThemInThePlan(t *testing.T) {
 	p := subscribers(t, 40*day, "north", "south").rehearse(t, "bare", Request{})
 	wantText(t, findings(p), "inconclusive", "the next rules would refuse any call of open",
-		`the next rules lack the table "sim", which has a row in 2 of 4 records. Its rows are kept as they are, and may go stale`,
-		`the next rules lack the timer "renew", which is set in 2 of 4 records. It waits until some version has it again`)
+		`the next rules lack the table "sim", which has a row in 2 of 4 keys. Its rows are kept as they are, and may go stale`,
+		`the next rules lack the timer "renew", which is set in 2 of 4 keys. It waits until some version has it again`)
 }
 
 func TestThePlanWarnsOfARepairThatStopsTheJob(t *testing.T) {
@@ -127,7 +127,7 @@ func TestTotalMeetsSplit(t *testing.T) {
 	l := subscribers(t, day, "north", "lemuria")
 	l.apply(l.call("pay", `{"account": "north", "amount": 60}`))
 	p := l.rehearse(t, "split", Request{})
-	wantText(t, findings(p), "blocked", `total_changed: the total "money" changes in 1 of 4 records`, `the conversion empties the field "bonus" in 2 of 4 records`, oneCall)
+	wantText(t, findings(p), "blocked", `total_changed: the total "money" changes in 1 of 4 keys`, `the conversion empties the field "bonus" in 2 of 4 keys`, oneCall)
 	wantText(t, fmt.Sprint(p.Records.Fields[1:], p.Records.Events), `[{table:bonus added 1 0 [{north  {"amount":7}}]}] map[gift:1]`)
 	wantText(t, p.Records.Totals[0].Examples, "[{lemuria 107 becomes 100}]")
 	wantText(t, subscribers(t, day, "north", "south").rehearse(t, "split", Request{}).Blocks, "[]")

@@ -80,7 +80,7 @@ func TestWhatARehearsalFinds(t *testing.T) {
 			"warned", "1 of 2 calls would leave other records than they did", `the calls would move the total "money" by +9, where they moved it by +27`,
 		}, true},
 		"a field emptied inside a list, and forgotten calls": {"finer", []string{"give ada 7", "forget", "set bo 1"}, []string{
-			"warned", `the conversion empties the field "vouchers[].worth" in 1 of 2 records`, "the replicas remember only the last 1 of the active version's calls",
+			"warned", `the conversion empties the field "vouchers[].worth" in 1 of 2 keys`, "the replicas remember only the last 1 of the active version's calls",
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -24,7 +24,7 @@ function spare({ margin }) {
 
 // restartNotice names the voters whose restart would pause the cluster, or stop it.
 function restartNotice({ margin }) {
-  if (!margin || margin.spare_voters > 0 || Object.keys(margin.restart).length === 1) return null;
+  if (!margin || margin.spare_voters > 0 || margin.hung_majority || Object.keys(margin.restart).length === 1) return null;
   const warnings = [
     [margin.restart, "pauses", (who) => `Restarting any of ${who} pauses it until that replica is back.`],
     [margin.restart, "stops", (who) => `Do not restart ${who}.`],
@@ -43,6 +43,7 @@ export function showVerdict(members) {
   const countsOnSilent = members.some((m) => !m.status && lead.margin?.counted?.[m.name]);
   const [tone, words] =
     serving === 0 ? ["bad", "Not serving"]
+    : lead.margin?.hung_majority ? ["bad", "Not serving: the disks hang"]
     : lead.margin?.disks_full ? ["bad", "Not serving: the disks are full"]
     : serving < members.length ? ["warn", `${serving} of ${members.length} replicas serving`]
     : members.some((m) => toneOf(m) !== "good") ? ["warn", "Serving, with alarms"]

@@ -99,9 +99,9 @@ export function showRehearsal(plan) {
     heading("Last rehearsal", pill(tones[plan.outcome] ?? "warn", plan.outcome)),
     row(h("b", `${rules(plan.active)} → ${plan.next.label}`), faint(date(plan.time))),
     (plan.sheets ?? []).map((s) => row(`Sheet ${s.name}`, `${count(s.added.count)} added, ${count(s.removed.count)} removed, ${count(s.changed.count)} changed`)),
-    row("Records tried", records.sampled < records.total
+    row("Keys tried", records.sampled < records.total
       ? `a sample of ${portion(records.sampled_share)}: ${count(records.sampled)} of ${count(records.total)}` : `all ${count(records.total)}`),
-    records.converts && row("Records converted", [count(records.sampled - records.stuck), records.stuck > 0 && toned("bad", `, ${count(records.stuck)} stuck`)]),
+    records.converts && row("Keys converted", [count(records.sampled - records.stuck), records.stuck > 0 && toned("bad", `, ${count(records.stuck)} stuck`)]),
     records.converts && records.bytes_before > 0 && row("Their size", `${growth > 0 ? "+" : ""}${percent(growth)}`),
     records.converts && records.sampled > records.stuck && fields(records),
     (records.totals ?? []).map((t) => row(`Total ${t.name}`, total(t))),
