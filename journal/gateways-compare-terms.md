@@ -14,3 +14,11 @@ The first form used `credit_control`, whose declines would have filled the feed.
 A gateway that differs refuses to start, unless it has `--new-terms`. One that is running only logs and sets a metric, since stopping would turn a roll into an outage.
 
 It costs four reads a minute for each gateway. Receipts are private to a name, so gateways under two names are not compared.
+
+## A record after all
+
+That last limit was a bug: a second site with its own name could bill home as the world, in silence. Records are the only state that two callers share in every version, so the hash now lies in one, under a key that is too long for an account.
+It is written once, and not each minute, so the feed stays quiet. It also outlasts a stop of all gateways, so a mistyped flag on the only one is caught.
+
+Counts of records are one higher, and `total.sql` passes over it. The `goodwill` of release 1.3.0, with no postcode, would give it money that nobody can spend.
+The receipts remain for the stored rules of earlier releases.

@@ -49,8 +49,8 @@ type options struct {
 	HomeMCC     []string      `group:"Charging, the same at every gateway" name:"home-mcc" default:"001,999" placeholder:"CODE" help:"The mobile country codes of the home zone (default ${default})."`
 	RatingGroup []ratingGroup `group:"Charging, the same at every gateway" placeholder:"N=SERVICE" help:"Charge a rating group as data, voice or sms, whatever the Service-Context-Id says; repeat it for each. Entries with no Rating-Group are in group 0."`
 	// NewTerms lets the two flags above change in a roll. It is off because a mistake in them would then bill wrongly, with only an error in the log.
-	// Set it for that roll alone. It saves stopping every gateway for two minutes. See journal/gateways-compare-terms.md.
-	NewTerms bool `group:"Charging, the same at every gateway" help:"Start although other gateways have another --home-mcc or --rating-group, in order to change those one gateway at a time."`
+	// Set it for that roll alone. It gains no speed. See journal/gateways-compare-terms.md.
+	NewTerms bool `group:"Charging, the same at every gateway" help:"Make this gateway's --home-mcc and --rating-group the cluster's, in order to change those one gateway at a time."`
 	// AcceptUndated serves networks that send no Event-Timestamp. It is off because a late copy of an undated request can be charged again.
 	// Set it only if the network cannot be made to send dates. See journal/gateway-units-and-dates.md.
 	AcceptUndated bool `group:"Charging, the same at every gateway" help:"Serve events and initial requests that have no Event-Timestamp. A copy that comes after its account has forgotten it, as after a day or 256 more events, is then charged again."`

@@ -15,4 +15,4 @@ CREATE TABLE accounts (line TEXT);
 SELECT count(*) AS accounts,
        sum((line ->> '$.record.balance') / iif(line -> '$.record.rollover' IS NULL, 1, 1000)) AS money
 FROM accounts
-WHERE line ->> 'record' IS NOT NULL; -- A SIM has a line too.
+WHERE line ->> 'record' IS NOT NULL AND length(line ->> 'key') <= 32; -- A SIM has a line too, and so have the gateways' terms.

@@ -2,6 +2,7 @@ package tariff_test
 
 import (
 	"math/rand/v2"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -107,5 +108,47 @@ func TestAnUndatedUpdateUnderAUsedNumberIsChargedOrRefused(t *testing.T) {
 	got := n.send(n.request("update", 1, 1, seconds(20, 20)))
 	if used := ada(n.Book).VoiceUsed; got.Outcome == "ok" && used != 30 {
 		t.Errorf("reports of 10 and 20 s were accepted, and charged as %d", used)
+	}
+}
+
+// copiedAcrossTheUpgrade sends messages under earlier rules, and copies under these and another name. It returns how many were charged.
+func copiedAcrossTheUpgrade(t *testing.T, earlier string, messages uint64, wait time.Duration) int64 {
+	n := &network{Book: sdktest.Start(t, earlier), now: start}
+	n.Call("open", `{"account": "ada"}`).OK(nil)
+	n.Call("topup", `{"account": "ada", "amount": 5000000}`).OK(nil)
+	for session := range messages {
+		n.send(n.request("event", session, 0, oneText)).OK(nil)
+	}
+	n.Upgrade("../v1")
+	n.Advance(wait)
+	for session := range messages {
+		n.CallAs("another", "credit_control", n.request("event", session, 0, oneText))
+	}
+	return ada(n.Book).SMSUsed
+}
+
+func TestACopyOfWhatRelease130RanIsKnownUnlessItIsYoungAndForgotten(t *testing.T) {
+	for messages, wait := range map[uint64]time.Duration{16: 0, 40: 5 * time.Minute} {
+		if used := copiedAcrossTheUpgrade(t, filepath.Join(release130(t), "v1"), messages, wait); used != int64(messages) {
+			t.Errorf("%d messages were charged as %d", messages, used)
+		}
+	}
+}
+
+func TestTheFirstTermsStayUntilTheyAreReplaced(t *testing.T) {
+	for _, version := range []string{"../v1", "../v6"} {
+		book, key := sdktest.Start(t, version), tariff.Lookup{Account: tariff.TermsKey}
+		store := func(caller, kind string, hash uint64) sdktest.Answer {
+			return book.CallAs(caller, "credit_control", tariff.CreditRequest{Account: key.Account, Kind: kind, Session: hash})
+		}
+		book.Call("balance", key).Declined("unknown_account")
+		store("a", "terms", 7).OK(nil)
+		store("b", "terms", 7).OK(nil)
+		store("b", "terms", 8).Declined("other_terms")
+		store("b", "event", 8).Declined("bad_account")
+		book.Call("topup", tariff.Payment{Account: key.Account, Amount: 1}).Declined("bad_account")
+		book.Call("balance", key).OK(`{"balance": 7}`)
+		store("b", "new_terms", 8).OK(nil)
+		book.Call("balance", key).OK(`{"balance": 8}`)
 	}
 }

@@ -165,6 +165,9 @@ func (b *book[R]) usage(tx sdk.Tx[R], args Report) (Granted, error) {
 }
 
 func (b *book[R]) creditControl(tx sdk.Tx[R], args CreditRequest) (Credit, error) {
+	if args.Account == TermsKey {
+		return Credit{}, b.setTerms(tx, &args)
+	}
 	var a account
 	record, err := b.load(tx.View, args.Account, &a)
 	if err != nil {
@@ -242,6 +245,9 @@ func (b *book[R]) refund(tx sdk.Tx[R], args Payment) (Credited, error) {
 }
 
 func (b *book[R]) balance(view sdk.View[R], args Lookup) (Balance, error) {
+	if args.Account == TermsKey {
+		return b.terms(view)
+	}
 	var a account
 	if _, err := b.find(view, args.Account, &a); err != nil {
 		return Balance{}, err

@@ -50,3 +50,13 @@ func TestARenewalMissedUnderRelease130PaysThePriceOfItsTime(t *testing.T) {
 	book.Advance(day)
 	expectEvents(t, book, "2030-01-07 renewed 8000000 34000000")
 }
+
+func TestACopyUnderAnUnrelatedNameIsNotChargedAgainJustAfterTheUpgrade(t *testing.T) {
+	earlier := filepath.Join(release130(t), "v1")
+	if known.Bug(t, "17 messages were charged as 18") {
+		return
+	}
+	if used := copiedAcrossTheUpgrade(t, earlier, 17, 0); used != 17 {
+		t.Errorf("17 messages were charged as %d", used)
+	}
+}

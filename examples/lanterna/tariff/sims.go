@@ -138,6 +138,9 @@ func (o *office) lookup(view view, args Card) (Holder, error) {
 
 // creditControl lets a SIM that was swapped out only report what it has used.
 func (o *office) creditControl(tx tx, args CreditRequest) (Credit, error) {
+	if args.Account == TermsKey {
+		return Credit{}, o.setTerms(tx, &args)
+	}
 	if err := o.resolve(tx.View, &args); err != nil {
 		return Credit{}, err
 	}

@@ -6,8 +6,10 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 	"github.com/fiorix/go-diameter/v4/diam"
@@ -63,6 +65,9 @@ var (
 func main() {
 	var o options
 	command := kong.Parse(&o, kong.Name("ccr"), decimal.Integers(), kong.Description("Sends one Diameter credit-control request, and prints the answer."))
+	if !utf8.ValidString(strings.Join(os.Args[1:], " ")) { // Kong has replaced such bytes, which would merge two sessions.
+		command.Fatalf("an argument is not UTF-8, so nothing was sent: convert it, as with iconv")
+	}
 	// An event is never dated unasked: the same command, run again later, would be another event and be charged.
 	if o.Type == "initial" && o.Made.IsZero() && !o.Undated {
 		o.Made.Time = time.Now().UTC()

@@ -12,22 +12,23 @@ import (
 	"example.com/rulebook/examples/lanterna/tariff"
 )
 
-// Gateways compare their terms through the cluster's receipts, which every version of the rules has.
-// Each claims this minute and the next, by a read whose id is the minute and whose argument is a hash of its terms.
-// The cluster refuses any other hash under that id.
+// The cluster's terms are those of its first gateway, or of the last that started with NewTerms. The rules keep a hash of them.
+//
+// The rules of earlier releases cannot. Under those, the gateways of one caller compare their terms through its receipts.
+// Each claims this minute and the next, by a read whose id is the minute and whose argument is the hash. The cluster refuses any other under that id.
 
 const termsPeriod = time.Minute
 
-var errOtherTerms = errors.New("a gateway that ran in the last two minutes has another --home-mcc or --rating-group, so the two would bill differently")
+var errOtherTerms = errors.New("another gateway of this cluster has another --home-mcc or --rating-group, or had when it last ran, so the two would bill differently")
 
-// hash covers what decides a price.
+// hash covers what decides a price. It is small enough for any reader of JSON.
 func (t *Terms) hash() uint64 {
-	return SessionNumber(fmt.Sprint(slices.Compact(slices.Sorted(slices.Values(t.Home))), t.Groups))
+	return SessionNumber(fmt.Sprint(slices.Compact(slices.Sorted(slices.Values(t.Home))), t.Groups)) >> 11
 }
 
 // CheckTerms returns an error if the cluster's other gateways have other terms, unless that is meant.
 func (g *Gateway) CheckTerms(ctx context.Context) error {
-	err := g.claimTerms(ctx)
+	err := g.compareTerms(ctx, g.config.NewTerms)
 	switch {
 	case err != errOtherTerms:
 		return err
@@ -46,10 +47,53 @@ func (g *Gateway) WatchTerms(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if err := g.claimTerms(ctx); err == errOtherTerms { // Requests report any other.
+		if err := g.compareTerms(ctx, false); err == errOtherTerms { // Requests report any other.
 			g.config.Log.Error("the gateways disagree", "error", err)
 		}
 	}
+}
+
+// compareTerms returns errOtherTerms if the cluster has others, which it leaves as they are unless it is to replace them.
+func (g *Gateway) compareTerms(ctx context.Context, replace bool) error {
+	var stored tariff.Balance
+	read, err := g.cluster.Call(ctx, "balance", tariff.Lookup{Account: tariff.TermsKey}, &stored)
+	switch {
+	case err != nil:
+	case read.Reason == "bad_account":
+		err = g.claimTerms(ctx)
+	case uint64(stored.Balance) == g.config.Terms.hash():
+	case replace:
+		g.config.Log.Warn("making this gateway's terms the cluster's")
+		err = g.storeTerms(ctx, "new_terms")
+	case read.Reason == "unknown_account":
+		err = g.storeTerms(ctx, "terms")
+	default:
+		err = errOtherTerms
+	}
+	switch err {
+	case nil:
+		g.metrics.termsDiffer.Set(0)
+	case errOtherTerms:
+		g.metrics.termsDiffer.Set(1)
+	}
+	return err
+}
+
+func (g *Gateway) storeTerms(ctx context.Context, kind string) error {
+	// Gateways that began under earlier rules may not have stored theirs yet.
+	if kind == "terms" {
+		if err := g.claimTerms(ctx); err != nil {
+			return err
+		}
+	}
+	ran, err := g.cluster.Call(ctx, method, tariff.CreditRequest{Account: tariff.TermsKey, Kind: kind, Session: g.config.Terms.hash()}, nil)
+	switch {
+	case hasCode(err, protocol.StateFull): // Requests that add nothing can still be served.
+		return nil
+	case ran.Reason == "other_terms":
+		return errOtherTerms
+	}
+	return err
 }
 
 func (g *Gateway) claimTerms(ctx context.Context) error {
@@ -60,12 +104,10 @@ func (g *Gateway) claimTerms(ctx context.Context) error {
 			ID: client.KeyID(fmt.Sprint("gy/terms/", period.Unix())), Lifetime: receiptLife,
 		})
 		if hasCode(err, protocol.IDReused) {
-			g.metrics.termsDiffer.Set(1)
 			return errOtherTerms
 		} else if err != nil {
 			return err
 		}
 	}
-	g.metrics.termsDiffer.Set(0)
 	return nil
 }
