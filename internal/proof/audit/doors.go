@@ -53,6 +53,57 @@ func (a *audit) byGRPC(replica int, c *history.Command, deadline time.Time) (_ h
 	return a.viaGRPC(replica, c, deadline), "grpc"
 }
 
+// limbo has top-ups run after their callers have given up, by every way in. None is sent again, so the final reads expose a way
+// that says of such a call that it did not run. Other faults mostly lose the calls that they leave unanswered.
+func (a *audit) limbo() {
+	leader := a.lineup()[0]
+	ways := map[string]func(*history.Command) history.Attempt{
+		"http":         func(c *history.Command) history.Attempt { return a.viaHTTP(a.web, leader, c) },
+		"http2":        func(c *history.Command) history.Attempt { return a.viaHTTP(a.web2, leader, c) },
+		"grpc":         func(c *history.Command) history.Attempt { return a.viaGRPC(leader, c, a.deadline) },
+		"grpc stream":  func(c *history.Command) history.Attempt { return a.viaStream(leader, c, a.deadline) },
+		"command line": func(c *history.Command) history.Attempt { return a.viaCommandLine(a.Binary, leader, c) },
+	}
+	for try := 0; try < 5 && len(ways) > 0; try++ {
+		unanswered := make(chan *history.Command, 1000)
+		var stops []func()
+		for via, send := range ways {
+			for range 4 { // Some ways first ask the cluster for its time, so only a call that is under way at the fault is sent.
+				stops = append(stops, a.repeat(func(*rand.Rand) {
+					c := a.loose()
+					got := a.record(c, func() history.Attempt {
+						got := send(c)
+						got.Via, got.Replica = via, roster[leader]
+						return got
+					})
+					if got.Answer == nil && got.Ended-got.Sent > time.Second {
+						unanswered <- c
+					}
+					time.Sleep(10 * time.Millisecond)
+				}))
+			}
+		}
+		time.Sleep(time.Second)
+		undo := a.set("slow_disk", "6s", voters...)
+		time.Sleep(5 * time.Second)
+		undo()
+		for _, stop := range stops {
+			stop()
+		}
+		close(unanswered)
+		a.mustRecover("slow disks")
+		for c := range unanswered {
+			if a.readAll([]string{c.Args.Account}) == 1 {
+				delete(ways, c.Attempts[0].Via)
+			}
+		}
+		leader = a.lineup()[0]
+	}
+	for via := range ways {
+		a.fail("client", "no call by %s ran after its caller had given up, so that case was not checked", via)
+	}
+}
+
 // viaCommandLine runs `rulebook call`, which resends by itself, but only to that replica.
 func (k *callers) viaCommandLine(program string, replica int, c *history.Command) history.Attempt {
 	args := []string{"call", c.Method, string(must(json.Marshal(c.Sent()))), "--json", "--timeout", "4s",

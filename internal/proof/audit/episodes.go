@@ -39,7 +39,7 @@ var episodes = map[string]func(*audit){
 	"bitflip": (*audit).bitFlip, "perjury": (*audit).perjury, "wreck": (*audit).wreck, "encore": (*audit).encore, "salvage": (*audit).salvage,
 	"grants": (*audit).grants, "revoke": (*audit).revoke, "duel": (*audit).duel, "spy": (*audit).spy, "multiplex": (*audit).multiplex,
 	"lifetime": (*audit).lifetime, "quotas": (*audit).quotas, "batch": (*audit).batch,
-	"late": (*audit).late, "twins": (*audit).twins,
+	"late": (*audit).late, "limbo": (*audit).limbo, "twins": (*audit).twins,
 	"treacle": (*audit).treacle, "triangle": (*audit).triangle, "crush": (*audit).crush, "diameter": (*audit).diameter,
 	"restarts": (*audit).restarts, "excusal": (*audit).excusal, "launder": (*audit).launder, "margin": (*audit).margin, "tumult": (*audit).tumult,
 	"eavesdrop": (*audit).eavesdrop, "archive": (*audit).archive, "kafka": (*audit).kafka,

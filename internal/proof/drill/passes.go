@@ -40,6 +40,9 @@ func (d *drill) enrol(ctx context.Context) error {
 	if err := d.sendBeforeLoad(ctx, d.File.Population().Enrol(renewal.Renew, d.timeOf(renewal))); err != nil {
 		return fmt.Errorf("enrolling the accounts: %w", err)
 	}
+	if late := time.Since(d.timeOf(renewal)); late > 0 {
+		return fmt.Errorf("enrolling the accounts ended %v after their renewal was due, so the run could not show them renew at one instant", late)
+	}
 	d.eventf("every account is enrolled in %s", renewal.Renew)
 	if late := d.now(); late > 0 {
 		d.notef("enrolling the accounts made the load start %v late, which its first waits include", late)

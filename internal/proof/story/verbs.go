@@ -30,7 +30,7 @@ import (
 const Patience = 2 * time.Minute
 
 var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string){
-	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
+	"start": start, "signal": signal, "finish": finish, "await": await, "until": until, "in-time": inTime,
 	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat, "exhaust": exhaust, "lines": lines, "kill-after": killAfter,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
 	"ledger": ledger, "join": join, "kill-leader-in": killLeaderIn,
@@ -145,6 +145,17 @@ func until(ts *testscript.TestScript, _ bool, args []string) {
 		output, _ := cmd.CombinedOutput() // failing may be what is awaited
 		return string(output)
 	})
+}
+
+// in-time PROGRAM ARGUMENTS... is exec for an upgrade with --at. On a slow machine that time may pass first, which changes nothing. Only then is it repeated.
+func inTime(ts *testscript.TestScript, _ bool, args []string) {
+	for began := time.Now(); ; {
+		err := ts.Exec(args[0], args[1:]...)
+		if err == nil || time.Since(began) > Patience || !strings.Contains(ts.ReadFile("stdout")+ts.ReadFile("stderr"), "the upgrade was to be scheduled for") {
+			ts.Check(err)
+			return
+		}
+	}
 }
 
 // await-url ADDRESS/PATH PATTERN waits until a page matches.
