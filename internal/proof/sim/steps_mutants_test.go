@@ -20,7 +20,7 @@ var stepMutants = []mutant{
 	{"tied-timers-in-reverse", anySteps, []edit{{placesFile, "at.before(first)", "!first.before(at)"}}},
 	{"job-before-earlier-timers", anySteps, []edit{{placesFile, "u.place(g.began, g.StartedAt)", "u.place(g.began, 0)"}}},
 	{"repair-leaves-old-timers", anySteps, []edit{{placesFile, "max(place, r.repair)", "place"}}},
-	{"old-row-is-not-kept", anySteps, []edit{{"machine/pass.go", "e.PutRow(kept, old)", "_, _ = kept, old"}}},
+	{"old-row-is-not-kept", anySteps, []edit{{"machine/keeping.go", "e.PutRow(kept, old)", "_, _ = kept, old"}}},
 	{"calls-leave-timers-to-wakes", anySteps, []edit{{transactionFile, "tx.upgrades.now(tx.time)", "tx.upgrades.now(tx.time * int64(flag(len(tx.method) == 0)))"}}},
 	{"decline-publishes-its-events", anySteps, []edit{{transactionFile, "if tx.outcome == OK {\n\t\ttx.stored.AddEvents", "if tx.outcome != Refused {\n\t\ttx.stored.AddEvents"}}},
 	{"decline-forgets-its-steps", anySteps, []edit{{transactionFile, "case r.changed:", "case r.changed && tx.outcome != Declined:"}}},
