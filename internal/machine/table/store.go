@@ -43,7 +43,9 @@ func (t *Table) store(w *writer, hash uint32, b body, exists bool, gain Sum) boo
 	switch {
 	case exists && existed:
 		if t.shared(p) || !w.overwrite(t.pool, p, p.Slots[pos], b) {
+			before := p.chain.Pages.Bytes()
 			p.Slots[pos] = slotOf(hash, w.add(t.pool, p, b))
+			t.double(p.chain.Pages.Bytes()-before, p.chainEpoch, p)
 		}
 	case exists:
 		p.Insert(slotOf(hash, w.add(t.pool, p, b)))

@@ -41,3 +41,19 @@ func TestAViewKnowsHowFarASweepHasOvertakenIt(t *testing.T) {
 	writeUpTo(0.55)
 	expect("ahead of the sweep", 0, 0)
 }
+
+func TestAViewKnowsWhatOverwritesCostInMemory(t *testing.T) {
+	table := New(seed, 0)
+	defer table.Close()
+	const n = 20_000
+	fill(table, n, 3000, 1)
+	before := table.Memory()
+	w := startWriting(table.View(nil), nil)
+	defer w.close()
+	for _, records := range []int{n / 4, n} {
+		fill(table, records, 3000, 1)
+		if got, taken := w.view.Overwritten(), table.Memory()-before; got < taken*3/4 || got > taken*5/4 {
+			t.Errorf("after %d overwrites it counts %d bytes, and the table has taken %d", records, got, taken)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func PaceFor(cores int) Pace {
 // SetPace replaces the pace for this machine. No snapshot may be being written or served.
 func (d *Disk) SetPace(p Pace) { d.writePace.Rate, d.transferPace.Rate = p.Write, p.Transfer }
 
-// haste is how many times its pace a snapshot may go, once a sweep has overtaken it by some bytes, which are then in memory
+// haste is how many times its pace a snapshot may go, once a sweep or commands have overtaken it by some bytes, which are then in memory
 // twice. So it settles at the sweep's own speed: one that is three times as fast keeps a thirty-second of the state ahead.
 func haste(overtaken, size uint64) float64 {
 	const share = 64
