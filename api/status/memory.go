@@ -71,29 +71,63 @@ func RecordsBeside(present []Quota, newReceipts, newLong int64) int64 {
 type Machine struct {
 	Voter  string
 	Memory int64
+	// Other is the bytes of the state that no quota counts, such as its modules and its jobs.
+	Other int64 `json:"-"`
 }
 
-// The percentages of a voter's memory from which the state raises an alarm, and from which writes are refused.
-// The rest is for writes that are already on their way, and lets an operator set quotas that fit what is held.
-const memoryAlarm, memoryFull = 80, 90
+// The percentages of a voter's memory from which the state raises an alarm, gains no records, and does not grow at all.
+const memoryAlarm, MemoryFull, MemoryLast = 80, 90, 95
+
+// usualOther is as much of Machine.Other as MemoryFor has allowed for, with the Go heap.
+func (m Machine) usualOther() int64 { return m.Memory / 50 }
+
+// spare returns what is left of some percentage of the memory, if the quotas hold so much. It may be negative.
+func (m Machine) spare(percent int, records, receipts, long int64) float64 {
+	return float64(m.Memory)*float64(percent)/100 - MemoryFor(records, receipts, long) - float64(max(m.Other-m.usualOther(), 0))
+}
+
+// Fits reports whether the machine can hold all that some quotas allow.
+func (m Machine) Fits(quotas []Quota) bool {
+	records, receipts, long := Each(quotas)
+	return m.spare(100, records.Limit, receipts.Limit, long.Limit) >= 0
+}
+
+// Reaching returns what one quota holds when the state needs some percentage of the memory, if the others stay as they are.
+func (m Machine) Reaching(percent int, quotas []Quota, name string) int64 {
+	records, receipts, long := Each(quotas)
+	varied := map[string]*Quota{Records: &records, Receipts: &receipts, LongReceipts: &long}[name]
+	return int64(sort.Search(int(m.Memory), func(bytes int) bool {
+		varied.Used = int64(bytes)
+		return m.spare(percent, records.Used, receipts.Used, long.Used) <= 0
+	}))
+}
+
+// ForOther returns by how much that may grow. It may take the last of the memory, since an upgrade may be what makes room.
+func (m Machine) ForOther(quotas []Quota) int64 {
+	records, receipts, long := Each(quotas)
+	return max(int64(m.spare(100, records.Used, receipts.Used, long.Used)), m.usualOther()-m.Other)
+}
 
 // Shortage says how near the state is to filling a machine. The alarm is empty while there is room, and
-// whenever the quotas fit the machine: they refuse more precisely, since they know which calls add bytes.
+// whenever the quotas fit the machine, since they then have their own.
 func (m Machine) Shortage(quotas []Quota) (alarm string, full bool) {
-	records, receipts, long := Each(quotas)
-	if m.Memory == 0 || MemoryFor(records.Limit, receipts.Limit, long.Limit) <= float64(m.Memory) {
+	if m.Memory == 0 || len(quotas) == 0 || m.Fits(quotas) {
 		return "", false
 	}
-	percent := int(100 * MemoryFor(records.Used, receipts.Used, long.Used) / float64(m.Memory))
+	records, receipts, long := Each(quotas)
+	percent := int(-100 * m.spare(0, records.Used, receipts.Used, long.Used) / float64(m.Memory))
 	if percent < memoryAlarm {
 		return "", false
 	}
-	consequence := "so writes are refused, and reads go on"
-	if full = percent >= memoryFull; !full {
-		consequence = fmt.Sprintf("and writes are refused from %d%%", memoryFull)
+	consequence := "so writes are refused if they add records or keep long-lived keys"
+	if full = percent >= MemoryFull; !full {
+		consequence = fmt.Sprintf("and new records are refused from %d%%", MemoryFull)
 	}
-	return fmt.Sprintf("the state needs %d%% of the %d MiB of memory that voter %s has, %s. Give it more, or set quotas that fit it with `rulebook quotas`",
-		percent, m.Memory>>20, m.Voter, consequence), full
+	if m.Other > m.usualOther() {
+		consequence += fmt.Sprintf(". Modules, jobs and revoked callers' receipts, which no quota counts, take %d MiB", m.Other>>20)
+	}
+	return fmt.Sprintf("the state needs %d%% of the %d MiB of memory that voter %s has, %s. From %d%% no call may add bytes. Give it more, or set quotas that fit it with `rulebook quotas`",
+		percent, m.Memory>>20, m.Voter, consequence, MemoryLast), full
 }
 
 // MemoryUse says how full a replica's machine is, or a control group that it is in. The zero value stands for one that is unknown.

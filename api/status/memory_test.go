@@ -20,7 +20,7 @@ func TestOnlyAStateThatNearsItsMachineIsRefused(t *testing.T) {
 		"93% of it":                               {8 * gib, 5 * gib, 0, true, true},
 	} {
 		quotas := []Quota{{Records, c.records, 16 * gib}, {Receipts, c.receipts, 4 * gib}, {LongReceipts, 0, gib / 2}}
-		if alarm, full := (Machine{"a1", c.memory}).Shortage(quotas); (alarm != "") != c.alarm || full != c.full {
+		if alarm, full := (Machine{Voter: "a1", Memory: c.memory}).Shortage(quotas); (alarm != "") != c.alarm || full != c.full {
 			t.Errorf("%s: got %q, %v", name, alarm, full)
 		}
 	}

@@ -4,10 +4,12 @@ import (
 	"fmt"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/release"
 )
 
-// A Ceiling holds the state below its quotas, while the voters' disks are short of room. The leader sets it and lifts it,
+// A Ceiling holds the state below its quotas, while the voters are short of disk or memory. The leader sets it and lifts it,
 // with a SetCeiling command, and the quotas that an operator chose stay as they are. A part that is zero bounds nothing.
 type Ceiling struct {
 	Quotas
@@ -19,6 +21,13 @@ type Ceiling struct {
 // Parts returns each of its numbers.
 func (c *Ceiling) Parts() [4]*int64 {
 	return [...]*int64{&c.NewRecords, &c.Records, &c.Receipts, &c.LongReceipts}
+}
+
+// Cap returns the quotas, with their limits as low as the ceiling has them.
+func (c Ceiling) Cap(quotas []status.Quota) []status.Quota {
+	records, receipts, long := status.Each(quotas)
+	records.Limit, receipts.Limit, long.Limit = capped(records.Limit, c.Records), capped(receipts.Limit, c.Receipts), capped(long.Limit, c.LongReceipts)
+	return []status.Quota{records, receipts, long}
 }
 
 func (e *encoder) ceiling(c Ceiling) {
@@ -77,12 +86,20 @@ func (u *upgrades) overdraft(part int64) int64 {
 	return capped(quota+quota/Overdraft, part) - quota
 }
 
-const shortOfDisk = "the voters' disks have no room for more records; try again once they have. `rulebook status` says how much they need"
+// UnderCeiling is the detail of every refusal that is the ceiling's, and not a quota's.
+const UnderCeiling = "the voters' memory or disks have no room for what the call would add; try again once they have. `rulebook status` says how much they need"
+
+// refuseReceipt gives some advice, unless a higher quota would not help.
+func (u *upgrades) refuseReceipt(r *Receipt, class kept.Class, advice string, args ...any) {
+	if r.refuseForNow(protocol.ReceiptsFull, advice, args...); u.quota(class) < [...]int64{kept.Short: u.limits.ReceiptBytes, kept.Long: u.limits.LongReceiptBytes}[class] {
+		r.Detail = UnderCeiling
+	}
+}
 
 // whyFull explains to a call that its writes do not fit.
 func (u *upgrades) whyFull(addsRecords bool) string {
 	if u.withheld(addsRecords) > 0 {
-		return shortOfDisk
+		return UnderCeiling
 	}
 	return fmt.Sprintf("the records have reached their limit of %d bytes; delete some first", u.limits.StateBytes)
 }
@@ -90,7 +107,7 @@ func (u *upgrades) whyFull(addsRecords bool) string {
 // whyOverdrawn explains to a call that its conversions do not fit.
 func (u *upgrades) whyOverdrawn() string {
 	if u.overdraft(u.ceiling.Records) < u.overdraft(0) {
-		return shortOfDisk
+		return UnderCeiling
 	}
 	return fmt.Sprintf("the timers, jobs or conversions that are due would take the records too far past their limit of %d bytes; have an operator raise the quota", u.limits.StateBytes)
 }

@@ -87,3 +87,17 @@ func TestACeilingNeedsLevel4(t *testing.T) {
 		t.Errorf("got %q", r.Reason)
 	}
 }
+
+func TestARefusalUnderTheCeilingAdvisesNoHigherQuota(t *testing.T) {
+	m, _ := startWithRecords(t, 0)
+	apply(t, m, Command{Kind: SetCeiling, Ceiling: Ceiling{Quotas: Quotas{Receipts: 1}}})
+	var r Receipt
+	for id := range byte(2) {
+		add := call(t, m, "add", `{"key": "a", "amount": 1}`)
+		add.ID, add.Deadline = ID{id + 1}, m.Time()+60e9
+		r = receiptOf(t, m, add)
+	}
+	if r.Reason != protocol.ReceiptsFull || r.Detail != UnderCeiling {
+		t.Errorf("it got %s: %s", r.Reason, r.Detail)
+	}
+}

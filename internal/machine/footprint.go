@@ -1,6 +1,10 @@
 package machine
 
-import "cmp"
+import (
+	"cmp"
+
+	"example.com/rulebook/api/protocol"
+)
 
 // This file says what the state takes, on a disk and in memory. No result depends on it.
 
@@ -30,4 +34,16 @@ func (c *Catalog) Bytes() (bytes int64) {
 		bytes += int64(entryOverhead + len(c.Jobs[i].ID) + len(c.Jobs[i].By) + len(c.Jobs[i].Args))
 	}
 	return bytes
+}
+
+// Keeps reports whether a module is staged, or some version has used it.
+func (c *Catalog) Keeps(module protocol.Hash) bool {
+	_, retained := c.upgrades.retained(module)
+	return retained || c.Find(module) != nil
+}
+
+// Doubled adds to Overtaken what commands have replaced, beyond the share of the state that is usual under load.
+func (s *Snapshot) Doubled() uint64 {
+	usual := s.bytes / 12
+	return s.Overtaken() + max(s.records.Overwritten(), usual) - usual
 }

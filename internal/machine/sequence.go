@@ -79,5 +79,5 @@ func (w *worker) claim(d *draft, s standpoint, q *kept.Sequence) bool {
 }
 
 func (w *worker) refuseToBegin(d *draft) {
-	d.receipt.refuseForNow(protocol.ReceiptsFull, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", w.upgrades.quota(d.class))
+	w.upgrades.refuseReceipt(&d.receipt, d.class, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", w.upgrades.quota(d.class))
 }

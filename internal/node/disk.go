@@ -171,11 +171,14 @@ func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state *machine.Snapsho
 }
 
 // patient leaves a snapshot's cores to the compiler, since an upgrade waits for the
-// slowest replica. It does not once a sweep has overtaken it, since waiting then costs memory.
+// slowest replica. It does not once it is overtaken, since waiting then costs memory.
 type patient struct {
 	*machine.Snapshot
 	progress *atomic.Int64
 }
+
+// Overtaken sets its pace.
+func (p patient) Overtaken() uint64 { return p.Doubled() }
 
 func (p patient) Pieces() table.Pieces {
 	next := p.Snapshot.Pieces()

@@ -27,9 +27,9 @@ func (r *voting) background(now time.Duration) (wait time.Duration) {
 	return loop.Sooner(wait, r.wake(now, wakes, r.plan.Gap))
 }
 
-// mayWake waits until a new leader has executed the wakes that the last one ordered. Wakes write, so they stop when writes are refused for want of memory or disk.
+// mayWake waits until a new leader has executed the wakes that the last one ordered.
 func (r *voting) mayWake(now time.Duration) bool {
-	if !r.raft.Leads() || !r.serving() || r.advice.Memory().Full || r.advice.DisksFull() {
+	if !r.raft.Leads() || !r.serving() || !r.advice.Room().Admits(true) {
 		return false
 	}
 	head := r.applier.Head()

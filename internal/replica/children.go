@@ -26,7 +26,7 @@ func (r *Replica) newFeeder(fanout int, gap time.Duration) *tree.Feeder {
 		Stock: func() tree.Stock {
 			s := r.role.stock()
 			s.Limit, s.Time, s.Snapshot = r.advice.Limit(), r.clock.AgreedAt(r.loop.Elapsed()), r.keeper.Snapshots.OnDisk().Index
-			s.Smallest, s.DisksFull = r.advice.Memory().Smallest, r.advice.DisksFull()
+			s.Smallest, s.DisksFull = r.advice.Room().Smallest, r.advice.DisksFull()
 			return s
 		},
 	})

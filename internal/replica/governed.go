@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/replica/members"
@@ -129,8 +130,13 @@ func (r *voting) govern() {
 	}
 }
 
+// sweeping lets a drop go on however full the voters are, since it makes room.
 func (r *voting) sweeping() bool {
-	return r.raft.Leads() && r.serving() && r.applier.Head().Catalog.Sweeping()
+	if !r.raft.Leads() || !r.serving() {
+		return false
+	}
+	c := r.applier.Head().Catalog
+	return c.Sweeping() && (c.Migration.Kind == machine.Dropping || r.advice.Room().Admits(true))
 }
 
 // pace turns the plan into bounds for the leader's queue, by the latest attestations.

@@ -4,67 +4,63 @@ import (
 	"fmt"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/replica/members"
 )
 
 // The quotas are set where the machines are not known, so they may allow more than a voter can hold. Every
-// replica therefore compares the state with the smallest voter's memory, and has its front door refuse writes in time.
+// replica therefore compares the state with the smallest voter's memory.
 
-// expiryTicks is the time between the pings that let receipts expire while writes are refused.
-const expiryTicks = 100
+// holding adds to a voter's machine what the state has beside its quotas.
+func (r *Replica) holding(m status.Machine) status.Machine {
+	m.Other = r.keeper.CatalogBytes()
+	return m
+}
 
-// quotas says what the state holds. It is empty while there is none.
-func (r *Replica) quotas() []status.Quota {
-	if s := r.applier.Shown(); s.Catalog != nil {
-		return s.Usage.Quotas(&s.Catalog.Limits)
+// limitOfMemory stops new records and long-lived receipts where the machine counts as full. Charges, which lengthen records
+// and keep short-lived receipts, share the room beyond. Some receipts always fit, since a delete needs one.
+func limitOfMemory(m status.Machine, quotas []status.Quota) limit {
+	if alarm, _ := m.Shortage(quotas); alarm == "" {
+		return limit{forCatalog: govern.Plenty}
 	}
-	return nil
+	records, receipts, long := status.Each(quotas)
+	untilFull := func(q status.Quota) int64 { return max(m.Reaching(status.MemoryFull, quotas, q.Name), 1) }
+	forCharges := func(q status.Quota) int64 {
+		last := m.Reaching(status.MemoryLast, quotas, q.Name)
+		return max(untilFull(q), min(last, (q.Used+last)/2))
+	}
+	l := limit{voter: m.Voter, within: m.Memory / 1000, forCatalog: m.ForOther(quotas)}
+	l.NewRecords, l.Records = untilFull(records), forCharges(records)
+	l.Receipts, l.LongReceipts = max(forCharges(receipts), m.Memory/100), max(untilFull(long), m.Memory/100)
+	return l
 }
 
-// watchMemory takes the smallest voter's machine, and tells the front door and the operator whether the state fits it.
-func (r *Replica) watchMemory(smallest status.Machine) (full bool) {
-	alarm, full := smallest.Shortage(r.quotas())
-	r.advice.SetMemory(govern.Memory{Smallest: smallest, Alarm: alarm, Full: full})
-	return full
-}
-
-// watchVoters leaves out those that are out of reach, so that the others go on if the smallest is stopped.
+// smallestVoter leaves out those that are out of reach, so that the others go on if the smallest is stopped.
 // It also leaves out one that the state has outgrown: no refusal could save it, and it may keep restarting.
-func (r *voting) watchVoters() {
+func (r *voting) smallestVoter() status.Machine {
 	var smallest status.Machine
 	consider := func(voter int, memory int64) {
 		if memory != 0 && (smallest.Memory == 0 || memory < smallest.Memory) {
 			smallest = status.Machine{Voter: r.roster.Name(voter), Memory: memory}
 		}
 	}
-	if r.roster.VotesHere() {
+	state := r.footprint()
+	if r.roster.VotesHere() && !state.outgrows(r.roster.Own()) {
 		consider(r.Self, r.Memory)
 	}
-	state := r.footprint()
 	for voter, p := range r.roster.InReach() {
 		if !state.outgrows(p.Report) {
 			consider(voter, p.Report.Memory)
 		}
 	}
-	if r.watchMemory(smallest) {
-		r.letReceiptsExpire(expiryTicks)
-	}
-}
-
-// letReceiptsExpire orders a ping now and then, while calls are refused. Receipts expire by logged time, which moves only with commands.
-func (r *voting) letReceiptsExpire(everyTicks int) {
-	if r.raft.Leads() && r.serving() && r.loop.Ticks()%everyTicks == 0 {
-		r.intake.Admit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {})
-	}
+	return smallest
 }
 
 // NoteMemory takes a measurement of the memory that is really in use.
 func (r *Replica) NoteMemory(use status.MemoryUse) {
 	r.memoryUse = use
 	r.warn(&r.shortOfMemory, "short of memory", use.Alarm())
-	r.warn(&r.outgrowsMemory, "short of memory", r.advice.Memory().Alarm)
+	r.warn(&r.outgrowsMemory, "short of memory", r.advice.Room().MemoryAlarm)
 }
 
 // memoryAlarms speak for the members that cannot: one that keeps being killed is hardly ever there to be asked.
@@ -82,12 +78,13 @@ func (r *voting) memoryAlarms() (alarms []string) {
 	return alarms
 }
 
-// footprint is the bytes of the records and the receipts, and the memory that a replica usually needs for them.
+// footprint is the bytes of the state, and the memory that a replica usually needs for it.
 type footprint struct{ held, needed int64 }
 
 func (r *Replica) footprint() footprint {
 	records, receipts, long := status.Each(r.quotas())
-	return footprint{records.Used + receipts.Used + long.Used, int64(status.MemoryFor(records.Used, receipts.Used, long.Used))}
+	other := r.holding(status.Machine{}).Other
+	return footprint{other + records.Used + receipts.Used + long.Used, other + int64(status.MemoryFor(records.Used, receipts.Used, long.Used))}
 }
 
 // outgrows reports whether a member is too small already. One that serves has shown that it can do with less than is usual.

@@ -7,15 +7,12 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/replica/state"
 )
 
 // A disk must hold two snapshots and some log. As it runs short, the replica raises an alarm and keeps less log. Then the leader
 // puts a ceiling on the state. If the log is about to fill the disks all the same, calls are refused. See journal/full-disks.md.
-
-// ceilingTicks is the least time between two changes of the ceiling.
-const ceilingTicks = 50
 
 // ceilingOutlasts is how long the ceiling on new records stays for a voter that is away. That covers a restart, and spares callers a dead voter's disk.
 const ceilingOutlasts = 5 * time.Minute
@@ -57,7 +54,8 @@ func limitingDisk(tight []voterDisk, dispensable int) voterDisk {
 	return voterDisk{}
 }
 
-func (r *voting) watchDisks() {
+// limitOfDisks refuses new records to save any voter, but charges only to save the majority. It also reports whether the majority's disks are full.
+func (r *voting) limitOfDisks(quotas []status.Quota) (l limit, full bool) {
 	var tight []voterDisk
 	present, exhausted := 0, 0
 	consider := func(voter int, d status.Disk) {
@@ -75,38 +73,16 @@ func (r *voting) watchDisks() {
 		consider(voter, p.Report.Disk)
 	}
 	dispensable := max(present-r.roster.Majority(), 0)
-	r.advice.SetDisksFull(exhausted > dispensable && present >= r.roster.Majority())
-	if r.advice.DisksFull() && r.applier.Shown().Usage.Receipts > 0 {
-		r.letReceiptsExpire(10 * expiryTicks) // seldom, since each ping takes room
+	size := int64(r.applier.Shown().Usage.Size())
+	if d := limitingDisk(tight, dispensable); d.Total > 0 {
+		l.NewRecords, l.voter, l.within = ceilingFor(d.Disk, size, quotas).NewRecords, r.roster.Name(d.voter), d.Stretch()/16
 	}
-	if r.raft.Leads() && r.serving() && r.loop.Ticks() >= r.ceilingAt {
-		r.moveCeiling(tight, dispensable)
+	if l.forCatalog = govern.Plenty; len(tight) > dispensable {
+		d := tight[dispensable].Disk
+		l.Quotas = ceilingFor(d, size, quotas).Quotas
+		l.forCatalog = d.Stretch()/4 + max(d.ForGrowth(), -r.keeper.CatalogBytes()) // An upgrade may be what makes room.
 	}
-}
-
-// moveCeiling refuses new records to save any voter, but charges only to save the majority.
-func (r *voting) moveCeiling(tight []voterDisk, dispensable int) {
-	shown, d := r.applier.Shown(), limitingDisk(tight, dispensable)
-	size := int64(shown.Usage.Size())
-	var wanted machine.Ceiling
-	if d.Total > 0 {
-		wanted.NewRecords = ceilingFor(d.Disk, size, r.quotas()).NewRecords
-	}
-	if len(tight) > dispensable {
-		wanted.Quotas = ceilingFor(tight[dispensable].Disk, size, r.quotas()).Quotas
-	}
-	if held := shown.Catalog.Ceiling.NewRecords; held > 0 && r.missesAShortDisk() {
-		wanted.NewRecords = min(cmp.Or(wanted.NewRecords, held), held)
-	}
-	settled := near(shown.Catalog.Ceiling, wanted, d.Stretch()/16) && !r.wouldResumeSweep(wanted)
-	if settled || !release.DiskCeiling.At(shown.Catalog.Level) {
-		return
-	}
-	if shown.Catalog.Ceiling == (machine.Ceiling{}) {
-		r.Log.Info("putting a ceiling on the state, so that it fits a voter's disk", "voter", r.roster.Name(d.voter), "record_bytes", wanted.NewRecords)
-	}
-	r.ceilingAt = r.loop.Ticks() + ceilingTicks
-	r.intake.Admit((&machine.Command{Kind: machine.SetCeiling, Ceiling: wanted}).Append(nil), func(machine.Receipt, error) {})
+	return l, exhausted > dispensable && present >= r.roster.Majority()
 }
 
 // missesAShortDisk reports whether a voter that is away or loading may be short of disk. Less knowledge must not lift the ceiling.
@@ -120,15 +96,6 @@ func (r *voting) missesAShortDisk() bool {
 		}
 	}
 	return false
-}
-
-// wouldResumeSweep reports whether a sweep awaits room that a ceiling leaves, as deletes may make without moving it.
-func (r *voting) wouldResumeSweep(c machine.Ceiling) bool {
-	if g := r.Catalog().Migration; g == nil || !g.AwaitsRoom {
-		return false
-	}
-	records, _, _ := status.Each(r.quotas())
-	return records.Used < min(c.NewRecords, records.Limit+records.Limit/status.Overdraft)
 }
 
 // ceilingFor shares out the room on a disk, for a state of some size. Each quota may take half of what is left, and
@@ -152,17 +119,6 @@ func receiptsWithin(used, left int64) int64 {
 	return min(used+left/2, (used+left)*status.Overdraft/(status.Overdraft+1))
 }
 
-// near reports whether two ceilings bound the same things, and differ by no more than some bytes.
-func near(a, b machine.Ceiling, within int64) bool {
-	for i, part := range a.Parts() {
-		low, high := min(*part, *b.Parts()[i]), max(*part, *b.Parts()[i])
-		if high-low > within || low == 0 && high != 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // diskAlarm adds to the disk's own what follows for the cluster.
 func (r *Replica) diskAlarm() string {
 	alarm := r.keeper.Space().Alarm()
@@ -170,15 +126,6 @@ func (r *Replica) diskAlarm() string {
 		return alarm + ". Until then all calls are refused"
 	}
 	return alarm
-}
-
-// ceilingAlarm is raised by every replica, whatever its own disk is like.
-func (r *Replica) ceilingAlarm() string {
-	records, _, _ := status.Each(r.quotas())
-	if c := r.Catalog(); c != nil && c.Ceiling.NewRecords > 0 && records.Used >= c.Ceiling.NewRecords*99/100 {
-		return "new records are refused, and a migration that adds bytes pauses, until every voter that is short of disk has more"
-	}
-	return ""
 }
 
 // warning logs an alarm as it begins, and then once a minute.

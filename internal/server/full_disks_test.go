@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/server/servertest"
 )
 
 func TestCallersCannotTakeTheLastRoomOfFullDisks(t *testing.T) {
 	t.Parallel()
 	l, shop := startLaggard(t, servertest.Start(t, true, "a"), true)
-	l.advice.SetDisksFull(true)
+	l.advice.SetRoom(govern.Room{DisksFull: true})
 	var ordered atomic.Int64
 	go func() {
 		for {

@@ -29,7 +29,7 @@ func (s *Server) checkHarm(ctx context.Context, c *machine.Command) *api.Refusal
 	case c.Repair || c.Kind == machine.Rollback:
 		return checkLevel4(c, catalog, timers)
 	case c.Kind == machine.Activate:
-		return cmp.Or(checkHeld(timers), checkModules(timers, s.advice.Memory().Smallest.Memory))
+		return cmp.Or(checkHeld(timers), checkModules(timers, s.advice.Room().Smallest.Memory))
 	}
 	return cmp.Or(checkHeld(timers), checkLevel4(c, catalog, timers))
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/server/servertest"
@@ -30,7 +31,9 @@ func outgrowAmong(t *testing.T, memory map[string]int64) (*servertest.Cluster, c
 		got, err := caller.do("POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", fmt.Sprint(key), "Idempotency-Lifetime", "3600")
 		if must(t, err); strings.Contains(got, "voter c3 has") {
 			for _, r := range c.Replicas {
-				servertest.Eventually(t, r.Name+" refuses too", func() bool { return r.Node.Advice().Memory().Full })
+				servertest.Eventually(t, r.Name+" refuses too", func() bool {
+					return r.Node.Advice().Room().MemoryFull && r.Node.Catalog().Ceiling.NewRecords == 1 && r.Node.Advice().Room().Admits(true)
+				})
 			}
 			return c, caller
 		}
@@ -58,7 +61,7 @@ func TestTheStateNeverOutgrowsItsMachines(t *testing.T) {
 		servertest.Eventually(t, r.Name+" raises an alarm", func() bool { return slices.ContainsFunc(r.Node.Status().Alarms, refusing) })
 		caller := speaking(t, 2, r.Client, c.Credentials(t, "caller").ClientTLS(""))
 		caller.want(t, `503 ..."memory_full"..."retryable":true`, "POST /v1/call/add", `{"account": "a", "amount": 1}`)
-		caller.want(t, `503 ..."memory_full"`, "POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", "another")
+		caller.want(t, `503 ..."memory_full"`, "POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", "another", "Idempotency-Lifetime", "3600")
 		caller.want(t, `200 ..."balance":0`, "POST /v1/call/get", `{"account": "a"}`)
 	}
 	var used int64
@@ -106,7 +109,7 @@ func TestAnObserverRefusesWritesThatAVoterCannotHold(t *testing.T) {
 	observer, err := node.Start(node.Config{File: file, Credentials: key, Data: t.TempDir(), Peers: listener, Log: slog.New(slog.DiscardHandler), FeedBytes: 1 << 20})
 	must(t, err)
 	defer observer.Close()
-	servertest.Eventually(t, "it refuses", func() bool { return observer.Advice().Memory().Full })
+	servertest.Eventually(t, "it refuses", func() bool { return observer.Advice().Room().MemoryFull })
 }
 
 func TestTheGoClientReadsWhileItsWriteWaitsForRoom(t *testing.T) {
@@ -142,5 +145,36 @@ func TestTheGoClientReadsWhileItsWriteWaitsForRoom(t *testing.T) {
 	c.Named("c3").Stop()
 	if must(t, <-written); read.Balance != 0 || paid.Balance != 5 {
 		t.Errorf("the read found %d, and the write left %d", read.Balance, paid.Balance)
+	}
+}
+
+func TestAResendIsAnsweredThoughMemoryIsFull(t *testing.T) {
+	t.Parallel()
+	_, caller := outgrow(t)
+	caller.want(t, `200 ..."outcome":"ok"`, "POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", "0", "Idempotency-Lifetime", "3600")
+}
+
+// overfill goes on from outgrow with short-lived keys, until those are refused too.
+func overfill(t *testing.T) *servertest.Cluster {
+	c, caller := outgrow(t)
+	for key := range crampedMemory / 10 / 100_000 {
+		got, err := caller.do("POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", fmt.Sprint("short", key))
+		if must(t, err); strings.Contains(got, `"memory_full"`) && key > 0 {
+			return c
+		}
+	}
+	t.Fatal("no call was refused")
+	return nil
+}
+
+func TestANewModuleIsRefusedIfItHasNoRoom(t *testing.T) {
+	t.Parallel()
+	c := overfill(t)
+	operator, active := api.NewRulebookClient(dial(t, c, "operator")), c.Replicas[0].Node.Catalog().Active()
+	_, err := operator.Stage(t.Context(), &api.Chunk{Module: active.Module.String(), Size: active.Size})
+	must(t, err)
+	_, err = operator.Stage(t.Context(), &api.Chunk{Module: protocol.HashOf(nil).String(), Size: crampedMemory / 4})
+	if err == nil || !strings.Contains(err.Error(), "no room to keep another module") {
+		t.Errorf("it got %v", err)
 	}
 }

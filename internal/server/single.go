@@ -117,6 +117,7 @@ func (k *single) deliver(t *ticket) {
 	k.ticket = t
 	_, refusal := t.outcome(0)
 	if refusal != nil {
+		k.from.blameMemory(refusal)
 		k.settle(refusal, nil)
 	} else {
 		k.settle(nil, func() {})

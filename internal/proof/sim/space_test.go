@@ -224,13 +224,14 @@ func TestAVoterThatIsBarelyLargerThanTheStateStopsNoWritesUnlessItServes(t *test
 		c.join(joining{First: 1, Last: 1000, In: 1e9})
 		c.runFor(time.Second)
 		small := c.machines[c.lastLeader%3+1]
+		small.memory = small.boot.replica.Catalog().Bytes()
 		for _, q := range c.status().Quotas {
 			small.memory += q.Used * 11 / 10
 		}
 		small.stop()
 		small.loadsIn = 5 * time.Second
 		small.start()
-		refuses := func() bool { return c.leader().boot.replica.Advice().Memory().Full }
+		refuses := func() bool { return c.leader().boot.replica.Advice().Room().MemoryFull }
 		if c.runUntil(4*time.Second, refuses) || !c.alarmed(small.who.Name+" is short of memory") {
 			t.Errorf("while it loads, writes are refused: %v. The alarms are %q", refuses(), c.status().Alarms)
 		}

@@ -337,16 +337,6 @@ func TestThePaceCountsTheStepsThatAFullQuotaDrops(t *testing.T) {
 	})
 }
 
-func TestWakesWaitWhileMemoryIsFull(t *testing.T) {
-	inClub(t, func(c club) {
-		c.join(joining{First: 1, Last: 10, In: 1000})
-		c.leader().boot.replica.Memory = 1
-		c.expect(5*time.Second, 0, status.Timer{Set: 10}, true)
-		c.leader().boot.replica.Memory = 0
-		c.expect(time.Second, 10, status.Timer{}, false)
-	})
-}
-
 func TestALongBacklogOfOneKeyIsWokenUntilItHasCaughtUp(t *testing.T) {
 	const day = 24 * 3600 * 1000
 	inClub(t, func(c club) { // it joined sixty years ago

@@ -30,11 +30,11 @@ func (s *Snapshots) watchOvertaking() {
 	if s.overtaking = (overtaking{}); w == nil || least == 0 {
 		return
 	}
-	switch bytes := w.Overtaken(); {
+	switch bytes := w.Doubled(); {
 	case bytes <= max(least, w.Size()/overtakenShare):
 	case bytes < last.bytes:
 		s.overtaking = overtaking{bytes, 0}
-	case last.ticks >= stuckTicks || w.Swept() > bytes/2 && !s.needed():
+	case last.ticks >= stuckTicks || w.Overtaken() > bytes/2 && !s.needed():
 		w.Close()
 	default:
 		s.overtaking = overtaking{bytes, last.ticks + 1}
