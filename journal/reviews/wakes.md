@@ -18,7 +18,7 @@ For each, a test was seen to fail without the fix. The bound on modules was meas
 
 - **The hints through sweeps.** The random model had no sweep. It now has sweeps that add and remove headers, with scans between their steps, and undoes half of them. It passes, and catches a planted mistake in `adopt`.
 - **`Batch.Contents` after a rewind,** by reading only. It may be a turn old. A new leader wakes nothing until it has executed a batch of its own term, and a module that was let go too soon is compiled again.
-- **`memory_full`** stops wakes, and they resume: `TestWakesWaitWhileMemoryIsFull`. So timers cannot free memory then.
+- **`memory_full`** stops wakes, and they resume. So timers could not free memory then, until [the ceiling took that over](../one-owner-of-room.md).
 - **The disks' ceiling and a paused drop,** by reading only. They take the paths of a full quota and of a paused job. A moving ceiling no longer restarts a round.
 - **Access.** Every new RPC and path is in the access test. Keys are listed only to operators. A job's arguments show to whoever may read the status, as the manual says.
 - **Consent.** `job` and `tables drop` ask only at a terminal. Commands that always ask first show something that the operator could not know, such as a plan. These two name all that they do, as `revoke` does, which never asks. We left that, and the manual now says it.

@@ -68,7 +68,7 @@ func TestTimersStayWithinMemoryAndMayMakeRoom(t *testing.T) {
 
 func TestTimersThatAddBytesWaitWhileMemoryIsFull(t *testing.T) {
 	inClub(t, func(c club) {
-		c.join(joining{First: 1, Last: 10, In: 1000})
+		c.join(joining{First: 1, Last: 10, In: 1000, Grow: 50})
 		c.leader().boot.replica.Memory = c.needs()
 		before := c.status().Bytes
 		if c.runFor(5 * time.Second); c.status().Timers.Timers[0].Set != 10 || c.status().Bytes != before {
