@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"time"
 
@@ -261,6 +262,15 @@ func askEach(ctx context.Context, live *client.Client) (replicas []archive.AskRe
 	return replicas
 }
 
+// isAway reports whether an error may only mean that the store is down, or that the folder is not mounted.
+func (a *archivedFeed) isAway(ctx context.Context, err error) bool {
+	if _, refused := errors.AsType[*client.Error](err); err == nil || refused || store.IsS3(a.place) || exists(a.place) && !isArchive(a.place) {
+		return store.IsAway(err)
+	}
+	_, now := openArchive(ctx, a.place)
+	return errors.Is(err, archive.ErrAbsent) || errors.Is(now, archive.ErrAbsent) || errors.As(now, new(*fs.PathError)) && !errors.Is(now, fs.ErrPermission)
+}
+
 // behind returns a cluster's feed, with the archive filling in whatever its replicas no longer have.
 func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.FeedQuery) iter.Seq2[client.FeedPart, error] {
 	return func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
@@ -295,7 +305,7 @@ func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.
 				q.History = cmp.Or(q.History, present)
 				a.out.say("no replica has what follows index %s, so it comes from the archive", count(before))
 				for part, err := range a.keptBy(ctx, live, q) {
-					if store.IsAway(err) {
+					if a.isAway(ctx, err) {
 						pause(ctx, time.Second)
 						err = &client.Error{Code: api.CodeGone, Message: "the archive cannot be read for now: " + err.Error(), Retryable: true}
 					}

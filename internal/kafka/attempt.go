@@ -89,6 +89,7 @@ func (e *Exporter) attempt(ctx context.Context) (err error) {
 	if err := a.prepare(ctx); err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
+	e.encoding = e.at
 	query := e.Query
 	query.After, query.History, query.FromNow = e.at.Through, e.at.History, false
 	if e.Events && len(query.Events) == 0 {
@@ -182,7 +183,9 @@ func (a *attempt) deliver(ctx context.Context, deliveries <-chan *delivery) (err
 		case <-a.saving:
 			err = settle()
 		case <-inspecting:
-			err = a.inspect(ctx)
+			if err = a.inspect(ctx); a.unnoted {
+				a.noted = ""
+			}
 		}
 	}
 	return err
@@ -198,6 +201,7 @@ func (a *attempt) sendRound(ctx context.Context, round []*delivery) error {
 		}
 		a.began = a.at
 	}
+	a.keepNote(ctx)
 	var records []*kgo.Record
 	for _, d := range round {
 		for i := range d.records {
@@ -212,7 +216,7 @@ func (a *attempt) sendRound(ctx context.Context, round []*delivery) error {
 	for _, d := range round {
 		a.OnDelivered(&d.FeedPart, time.Since(d.began))
 		a.room.Release(d.bytes)
-		a.at.Mark = d.Mark
+		a.at.Mark, a.at.form = d.Mark, d.form
 	}
 	return nil
 }

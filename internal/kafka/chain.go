@@ -3,7 +3,9 @@ package kafka
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -13,24 +15,27 @@ import (
 // The exporter learns of a loss only afterwards, so this is how a consumer knows a record that has overtaken one.
 const followsHeader = "follows"
 
+// followsAtHeader holds the lowest offset at which that record can lie. A consumer that began beyond it has not missed it.
+const followsAtHeader = "follows_at"
+
 // chain gives a round's records their partitions, and ties each to the one before it there.
 // A key goes where Kafka's usual partitioner would put it. A record with none goes by its order, so every exporter agrees.
 func (a *attempt) chain(records []*kgo.Record) {
 	usual := kgo.StickyKeyPartitioner(nil).ForTopic(a.Topic)
-	latest := map[int32][]byte{}
-	for partition, w := range a.at.Last {
-		latest[partition] = []byte(w.Order)
-	}
+	latest := map[int32]witness{}
+	maps.Copy(latest, a.at.Last)
 	for _, r := range records {
-		order, keyed := []byte(header(r, "order")), r
+		own, keyed := witness{Order: header(r, "order")}, r
 		if r.Key == nil {
-			keyed = &kgo.Record{Key: order}
+			keyed = &kgo.Record{Key: []byte(own.Order)}
 		}
 		r.Partition = int32(usual.Partition(keyed, a.spread))
-		if before := latest[r.Partition]; before != nil {
-			r.Headers = append(slices.Clip(r.Headers), kgo.RecordHeader{Key: followsHeader, Value: before})
+		if before, known := latest[r.Partition]; known {
+			r.Headers = append(slices.Clip(r.Headers), kgo.RecordHeader{Key: followsHeader, Value: []byte(before.Order)},
+				kgo.RecordHeader{Key: followsAtHeader, Value: strconv.AppendInt(nil, before.Offset, 10)})
+			own.Offset = before.Offset + 1
 		}
-		latest[r.Partition] = order
+		latest[r.Partition] = own
 	}
 }
 

@@ -26,10 +26,23 @@ type cursor struct {
 	Since     int64             `json:"since,omitempty"`  // the offset of the first of those
 	Events    bool              `json:"events,omitempty"` // the topic is of those, and not of writes
 	Flags     string            `json:"flags,omitempty"`  // of its exporter
-	Reset     string            `json:"reset,omitempty"`  // the name of the latest, if there has been one
-	Joins     *join             `json:"joins,omitempty"`  // what came before that
+	From      uint64            `json:"from,omitempty"`   // since this index, no write was skipped, and all were sent alike
+	Resets    uint64            `json:"resets,omitempty"` // how many there have been
+	Joins     []join            `json:"joins,omitempty"`  // the latest of those, oldest first
+	Seen      int64             `json:"seen,omitempty"`   // no cursor before this offset has had more resets
+	form
 
 	spread int
+}
+
+// A form is what a topic's past means for its next records.
+type form struct {
+	Reset string `json:"reset,omitempty"` // the name of the latest, if there has been one
+	// Split says that each key's steps have a record of their own. A topic that has had whole lines
+	// must go on so, since consumers would not know the parts of one for repeats.
+	Split bool   `json:"split,omitempty"`
+	Lifts []lift `json:"lifts,omitempty"`
+	Doubt *doubt `json:"doubt,omitempty"`
 }
 
 // A witness is a record that the brokers have acknowledged.
@@ -39,7 +52,11 @@ type witness struct {
 }
 
 // key lets compaction keep about one cursor for each doubling of age, and the first of the series.
+// Those from before a reset cannot replace the ones after it.
 func (c cursor) key(topic string) []byte {
+	if c.Resets > 0 {
+		topic = fmt.Sprint(topic, "#", c.Resets%mostJoins)
+	}
 	if c.Serial == 0 {
 		return []byte(topic)
 	}
@@ -47,6 +64,7 @@ func (c cursor) key(topic string) []byte {
 }
 
 func (a *attempt) saveCursor(ctx context.Context) error {
+	a.at.Seen = a.seen
 	series, _ := json.Marshal(a.at) // plain data cannot fail
 	headers := []kgo.RecordHeader{{Key: spreadHeader, Value: []byte(strconv.Itoa(a.spread))}, {Key: seriesHeader, Value: series}}
 	r := &kgo.Record{Topic: a.cursorTopic(), Key: a.at.key(a.Topic), Value: a.at.AppendLine(nil), Headers: headers}
@@ -55,7 +73,7 @@ func (a *attempt) saveCursor(ctx context.Context) error {
 	}
 	a.at = a.at.savedAt(r.Offset)
 	a.own[string(r.Key)] = a.at
-	return nil
+	return a.followResets(ctx, r.Offset)
 }
 
 // savedAt returns the cursor from which to go on, after one that lies at an offset.
@@ -75,10 +93,16 @@ func (a *attempt) readCursor(ctx context.Context, offset int64) (c cursor, err e
 	if err != nil {
 		return c, err
 	}
-	r := records[0]
+	return parseCursor(records[0])
+}
+
+func parseCursor(r *kgo.Record) (c cursor, _ error) {
 	series := cmp.Or(header(r, seriesHeader), "{}")
 	if json.Unmarshal(r.Value, &c.Mark) != nil || json.Unmarshal([]byte(series), &c) != nil || c.History == "" {
 		return cursor{}, fmt.Errorf("record %d of topic %s %w: choose another topic, or say where to begin with --reset and --after", r.Offset, r.Topic, errNoCursor)
+	}
+	if c.Flags == "" { // It is from before release 1.4.0.
+		c.From, c.Seen = c.Through, r.Offset
 	}
 	c.spread, _ = strconv.Atoi(header(r, spreadHeader))
 	return c.savedAt(r.Offset), nil
@@ -91,9 +115,23 @@ func (a *attempt) findPlace(ctx context.Context) error {
 		return err
 	}
 	if cursors[0].empty() {
-		return a.beginAfresh(ctx)
+		traces, err := a.findTraces(ctx)
+		if err != nil {
+			return err
+		}
+		// Another exporter may have begun meanwhile. It saves a cursor before it leaves any trace.
+		if cursors, err = a.spans(ctx, a.cursorTopic()); err != nil {
+			return err
+		}
+		if a.seen = cursors[0].end; cursors[0].empty() {
+			return a.beginAfresh(traces)
+		}
 	}
-	saved, err := a.readCursor(ctx, cursors[0].end-1)
+	a.seen = cursors[0].end
+	saved, err := a.readCursor(ctx, a.seen-1)
+	if err == nil {
+		saved, err = a.afterLatestReset(ctx, saved, a.seen-1)
+	}
 	if a.Reset && errors.Is(err, errNoCursor) {
 		return nil
 	} else if err != nil {
@@ -113,21 +151,6 @@ func (a *attempt) findPlace(ctx context.Context) error {
 	saved.Flags = a.flags()
 	a.at, a.began = saved, saved
 	return nil
-}
-
-// beginAfresh refuses to begin now in a topic that has been written to, since that may only have lost its cursor.
-func (a *attempt) beginAfresh(ctx context.Context) error {
-	if a.Reset || !a.Query.FromNow {
-		return nil
-	}
-	spans, err := a.spans(ctx, a.Topic)
-	for _, s := range spans {
-		if s.end > 0 {
-			return fmt.Errorf("topic %s has had records, but %s has no cursor, so beginning now may skip writes. "+
-				"Give --after the index that its consumers have reached, or add --reset for one run", a.Topic, a.cursorTopic())
-		}
-	}
-	return err
 }
 
 // A span is the offsets that a partition holds.

@@ -12,9 +12,8 @@ import (
 	"example.com/rulebook/client"
 )
 
-// No order can rise across every change of history: a return needs one history's below the other's, and above it too.
-// So the exporter stops, and a consumer that sets its mark back, as docs/kafka.md says, takes the writes that follow.
-func TestAConsumerThatSetsItsMarkBackTakesWritesThatAreLoggedEarlier(t *testing.T) {
+// The exporter stops at a change of history. After the reset, a consumer takes the next write whether or not it has set its mark back.
+func TestAConsumerTakesANewHistorysWritesThatAreLoggedEarlier(t *testing.T) {
 	for name, c := range map[string]struct{ lost, next client.FeedPart }{
 		"an override with a slow clock":    {part("old", write(8, 1), write(10, 60)), part("new", write(10, 2))},
 		"the same, at an earlier index":    {part("old", write(8, 1), write(10, 60)), part("new", write(9, 2))},
@@ -35,8 +34,8 @@ func TestAConsumerThatSetsItsMarkBackTakesWritesThatAreLoggedEarlier(t *testing.
 
 			records := b.records(3)
 			kept, lost, next := header(records[0], "order"), header(records[1], "order"), header(records[2], "order")
-			if len(records) != 3 || !slices.IsSorted([]string{kept, next, lost}) || kept == next {
-				t.Errorf("of %d records, the next write has the order %s, which does not lie between %s and %s", len(records), next, kept, lost)
+			if len(records) != 3 || !slices.IsSorted([]string{kept, lost, next}) || lost == next {
+				t.Errorf("of %d records, the next write has the order %s, which does not lie above both %s and %s", len(records), next, kept, lost)
 			}
 			if at := records[2].Timestamp; !at.Equal(c.next.Writes[0].Time.Truncate(time.Millisecond)) {
 				t.Errorf("the last record is of %v", at)

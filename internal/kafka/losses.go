@@ -135,12 +135,11 @@ func (a *attempt) rewind(ctx context.Context) error {
 				"Run this once with --reset, and with --after an index through which topic %s or its consumers have every write", lost.detail, a.Topic)
 		}
 		a.Log.Error("the brokers have lost writes that they had acknowledged, so those are sent again",
-			"loss", lost.detail, "after", earlier.Through, "through", a.at.Through, "history", earlier.History)
+			"loss", lost.detail, "after", earlier.Through, "through", a.at.Through, "history", a.at.History)
 		if lost.overtaken {
 			a.tellOvertaken()
 		}
-		earlier.Serial = a.at.Serial
-		a.at = earlier
+		a.at.Through, a.at.Last = earlier.Through, earlier.Last
 		if err := a.saveCursor(ctx); err != nil {
 			return err
 		}

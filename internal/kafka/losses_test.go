@@ -171,18 +171,59 @@ func TestWritesThatWereLostFromBeforeAResetAreSentAgain(t *testing.T) {
 	}
 }
 
-// To go back by itself, it would have to send what an operator has told it to skip.
-func TestALossFromBeforeAResetThatSkippedStopsTheExporter(t *testing.T) {
+func TestWritesThatWereLostFromBeforeSeveralResetsAreSentAgain(t *testing.T) {
 	b := newRig(t)
 	must(t, b.runThrough(10))
-	must(t, b.runThrough(12, resetTo(11)))
+	must(t, b.runThrough(12, resetTo(10)))
+	must(t, b.runThrough(13, resetTo(8)))
+	must(t, b.runThrough(14, resetTo(13)))
+	b.broker.Compact()
 	b.setBackWrites(5)
-	if err := b.runThrough(15); err == nil || !strings.Contains(err.Error(), "have lost writes") {
+	must(t, b.runThrough(15))
+	b.wantWrites(15)
+}
+
+func TestALossFromBeforeAResetIsMadeGoodWithoutWhatThatSkipped(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(3))
+	must(t, b.runThrough(6, resetTo(5)))
+	b.setBackWrites(1)
+	must(t, b.runThrough(7))
+	var consumer billing
+	if consumer.readAll(b); consumer.String() != "h:1 h:2 h:3 h:6 h:7" {
+		t.Errorf("it has booked %v", &consumer)
+	}
+}
+
+// To go back by itself, it would have to send the lost writes in another form.
+func TestALossFromBeforeAChangeOfFlagsStopsTheExporter(t *testing.T) {
+	b := newRig(t)
+	quoted := func(e *Exporter) { e.Quoted = true }
+	must(t, b.runThrough(10))
+	must(t, b.runThrough(12, quoted, resetTo(10)))
+	b.setBackWrites(5)
+	if err := b.runThrough(15, quoted); err == nil || !strings.Contains(err.Error(), "have lost writes") {
 		t.Fatalf("it ended with %v", err)
 	}
-	must(t, b.runThrough(15, resetTo(5)))
-	must(t, b.runThrough(16))
+	must(t, b.runThrough(15, quoted, resetTo(5)))
+	must(t, b.runThrough(16, quoted))
 	b.wantWrites(16)
+}
+
+// A second exporter that lags sends write 3 again, and dies.
+func TestAConsumerThatBeginsAtALaggardsRecordTakesLaterWrites(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(10))
+	late := b.records(10)[2]
+	late.Context = nil
+	must(t, b.client().ProduceSync(t.Context(), late).FirstErr())
+	must(t, b.runThrough(13))
+	check := chainCheck{}
+	for _, r := range b.records(14)[10:] {
+		if !check.passes(r) {
+			t.Errorf("it ignores write %s", header(r, "id"))
+		}
+	}
 }
 
 func TestNowIsRefusedWhereTheCursorIsLost(t *testing.T) {

@@ -27,6 +27,7 @@ type delivery struct {
 	began   time.Time
 	records []kgo.Record
 	bytes   int64 // of the exporter's room
+	form    form  // of the records that follow
 }
 
 // header returns the value of a record's header, or "" if it has none of that name.
@@ -58,21 +59,24 @@ func (e *Exporter) encode(part client.FeedPart) (*delivery, error) {
 		add = c.addEvents
 	}
 	for i := range part.Writes {
+		if e.encoding.skips(part.Writes[i].Index) {
+			continue
+		}
 		if err := add(&part.Writes[i]); err != nil {
 			return nil, err
 		}
 	}
-	if name := []byte(e.resetName); len(name) > 0 {
+	if name := []byte(e.encoding.Reset); len(name) > 0 {
 		for i := range c.records {
 			c.records[i].Headers = append(slices.Clip(c.records[i].Headers), kgo.RecordHeader{Key: resetHeader, Value: name})
 		}
 	}
-	return &delivery{part, time.Now(), c.records, min(c.bytes, mostBytes)}, nil
+	return &delivery{part, time.Now(), c.records, min(c.bytes, mostBytes), e.encoding.form}, nil
 }
 
 // addWrite splits a line of the steps of several keys. The first part has the line's own id, and the others are numbered from 2.
 func (c *encoder) addWrite(w *feed.Write) error {
-	if w.Method != "" || len(w.Steps) < 2 {
+	if w.Method != "" || len(w.Steps) < 2 || !c.encoding.Split {
 		return c.addLine(w, 0)
 	}
 	var keys []string
@@ -146,7 +150,8 @@ func (c *encoder) newRecord(w *feed.Write, key []byte, number int) kgo.Record {
 		c.text = strconv.AppendInt(append(c.text, ':'), int64(number), 10)
 	}
 	order := len(c.text)
-	c.text = fmt.Appendf(c.text, "%020d:%020d", w.Time.UnixNano(), w.Index)
+	c.encoding.decide(w)
+	c.text = fmt.Appendf(c.text, "%020d:%020d", c.encoding.rankOf(w).Time, w.Index)
 	if number > 0 {
 		c.text = fmt.Appendf(c.text, ":%010d", number)
 	}

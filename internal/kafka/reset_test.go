@@ -42,6 +42,14 @@ func (c *billing) readAll(b *rig) {
 	}
 }
 
+func (c *billing) String() string {
+	var ids []string
+	for _, r := range c.booked {
+		ids = append(ids, header(r, "id"))
+	}
+	return strings.Join(ids, " ")
+}
+
 func (c *billing) reverseAfter(n uint64) {
 	c.booked, c.ends = slices.DeleteFunc(c.booked, func(r *kgo.Record) bool { return indexOf(r) > n }), map[string]uint64{}
 	for _, reset := range c.seen {
@@ -76,12 +84,8 @@ func TestTheStepsAfterASalvageLeaveAConsumerEqualToTheLedger(t *testing.T) {
 			must(t, b.runThrough(last+1, ledger("new"), resetTo(last)))
 			consumer.readAll(b)
 			consumer.readAll(b)
-			var got []string
-			for _, r := range consumer.booked {
-				got = append(got, header(r, "id"))
-			}
-			if strings.Join(got, " ") != "old:1 old:2 old:3 old:4 old:5 old:6 new:7" {
-				t.Errorf("it has booked %v", got)
+			if consumer.String() != "old:1 old:2 old:3 old:4 old:5 old:6 new:7" {
+				t.Errorf("it has booked %v", &consumer)
 			}
 		})
 	}
@@ -108,4 +112,51 @@ func TestARefusalNamesOnlyAnIndexThatWasDelivered(t *testing.T) {
 		t.Fatalf("it delivered through %d, and ended with %v", b.through.Load(), err)
 	}
 	b.wantWrites(10)
+}
+
+// The first exporter is held up just before it saves its last cursor.
+func TestAnExporterThatStopsLateUndoesNoReset(t *testing.T) {
+	b := newRig(t)
+	stopping, stop := context.WithCancel(t.Context())
+	late := b.exporter()
+	late.OnDelivered = func(*client.FeedPart, time.Duration) {
+		if stopping.Err() == nil {
+			if err := b.runThrough(4, ledger("new"), resetTo(4)); err != nil {
+				t.Error(err)
+			}
+		}
+		stop()
+	}
+	ledger("old")(late)
+	late.Query.Until = 6
+	late.Run(stopping)
+	b.broker.Compact()
+
+	var asked client.FeedQuery
+	must(t, b.runThrough(7, func(e *Exporter) {
+		e.Source = func(_ context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+			return func(func(client.FeedPart, error) bool) { asked = q }
+		}
+	}))
+	if asked.After != 4 || asked.History != "new" {
+		t.Errorf("the next run began after index %d of history %s", asked.After, asked.History)
+	}
+}
+
+func TestARunningExporterFollowsAnothersReset(t *testing.T) {
+	b := newRig(t)
+	b.start(b.exporter())
+	b.deliver(5)
+	must(t, b.runThrough(6, resetTo(2)))
+	b.await("it saw the reset", func() bool {
+		b.latest.Add(1)
+		return b.said("another exporter has reset the topic")
+	})
+	last := b.latest.Load() + 1
+	b.deliver(last)
+	b.wantWrites(last)
+	records := b.records(int(b.broker.PartitionInfo("charges", 0).HighWatermark))
+	if header(records[len(records)-1], "reset") == "" {
+		t.Error("its records lack the reset's name")
+	}
 }

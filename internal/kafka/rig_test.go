@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -211,12 +212,27 @@ func (b *rig) records(n int) (records []*kgo.Record) {
 	return records
 }
 
+// chainCheck is the first of the two checks in docs/kafka.md. It has an entry for each partition.
+type chainCheck map[int32]*witness
+
+func (c chainCheck) passes(r *kgo.Record) bool {
+	if c[r.Partition] == nil {
+		c[r.Partition] = &witness{Offset: r.Offset}
+	}
+	first, highest := c[r.Partition].Offset, &c[r.Partition].Order
+	if at, _ := strconv.ParseInt(header(r, "follows_at"), 10, 64); at >= first && header(r, "follows") > *highest {
+		return false
+	}
+	*highest = max(*highest, header(r, "order"))
+	return true
+}
+
 // wantWrites reads the topic as docs/kafka.md tells consumers to, until it has taken each account's last write. It must have taken all.
 func (b *rig) wantWrites(last uint64) (repeats int) {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Minute)
 	defer cancel()
-	highest, reached, taken := map[string]string{}, map[int32]string{}, map[string]bool{}
+	highest, check, taken := map[string]string{}, chainCheck{}, map[string]bool{}
 	lacks := func(first uint64) (missing []uint64) {
 		for index := first; index <= last; index++ {
 			if !taken[fmt.Sprint("h:", index)] {
@@ -227,10 +243,9 @@ func (b *rig) wantWrites(last uint64) (repeats int) {
 	}
 	for consumer := b.client(kgo.ConsumeTopics("charges")); len(lacks(last+1-b.accounts)) > 0 && ctx.Err() == nil; {
 		for r := range consumer.PollFetches(ctx).RecordsAll() {
-			if header(r, "follows") > reached[r.Partition] {
+			if !check.passes(r) {
 				continue
 			}
-			reached[r.Partition] = max(reached[r.Partition], header(r, "order"))
 			if order := header(r, "order"); order > highest[string(r.Key)] {
 				highest[string(r.Key)], taken[header(r, "id")] = order, true
 			} else if order != "" {

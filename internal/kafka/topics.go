@@ -38,10 +38,12 @@ func (a *attempt) prepare(ctx context.Context) error {
 		return err
 	}
 	if !a.prepared {
+		given := a.at
 		if err := a.findPlace(ctx); err != nil {
+			a.at = given
 			return err
 		}
-		a.prepared, a.resetName = true, a.at.Reset
+		a.prepared = true
 	}
 	return a.rewind(ctx)
 }

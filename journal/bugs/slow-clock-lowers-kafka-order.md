@@ -1,6 +1,6 @@
-# With a slow clock, a new history's writes may look like repeats in Kafka
+# With a slow clock, a new history's writes looked like repeats in Kafka
 
-**This bug is open.** It was found by reading. The slow clock has not been shown on real processes, but [a case with right clocks](#why-no-fixed-order-is-enough) has.
+[The eighth attempt](#the-fix) fixed it. It was found by reading. The slow clock has not been shown on real processes, but [a case with right clocks](#why-no-fixed-order-is-enough) has.
 
 **How it showed.** Two independent testers saw that logged time may lag after `vouch`, if one of a bare majority has a slow clock. If the override also lost writes, a new write can then have a lower `order` than a lost one.
 
@@ -44,10 +44,6 @@ For the last two, only the exporter was built, and the tests supplied the eras.
    It also stopped at a kept write that was sent again, which harms nobody (`TestAConsumerTakesEachWriteOnceAcrossAnOverride`). And its only way on was the step that the document already requires, at a point where the exporter already stops.
    So the error of that stop now names the step, and says to end the other exporters first.
 
-**Test.** This is a limit, and is not fixed. `TestAConsumerThatSetsItsMarkBackTakesWritesThatAreLoggedEarlier` shows the safe behaviour: the exporter stops, and after a reset its writes lie above the last that was kept.
-
-**Attack.** There is no fix to attack.
-
 ## Why no fixed order is enough
 
 A consumer knows a repeat only because a write has the same `order` on every delivery. Say that it never sets a mark back, and that one key has a write *a*, which is sent.
@@ -56,3 +52,18 @@ The operator then [goes back to the old history](../../docs/recovery.md#after-an
 
 So a consumer must set its marks back in any case, and one that does is safe from the slow clock too, if it has first read the topic to its end. An independent reviewer added that condition, and found the argument sound.
 This does not show that the slow clock alone has no fix: the sixth attempt mends it, and breaks other cases. Nor does it cover an `order` that changes between deliveries, as in the first three.
+
+## The fix
+
+The third attempt had the right evidence, which is the topic, but each exporter read it at its own time. Now only the reset reads it, and the cursor keeps the result.
+
+A reset into another history bisects each partition for its first record after the reset's index. The `follows` headers prove that none is missing. The earliest is the old history's first write there.
+If the new history's first write is another, the histories have parted, and nothing from there on was ever sent. Those writes are lifted above the topic's highest `order`, by half the distance to a fixed time, so that they stay distinct and logged time catches up. If it is the same write, nothing is lifted.
+So *a* gets a higher `order` on a return to its history, and the argument above does not apply.
+
+Where the evidence is incomplete, as among the records of release 1.3.0 or after retention, writes are lifted only if the new history passes over a record that the topic has.
+The manual keeps the step of setting marks back: a salvage and a `resolve` send a reversed write again with the same time and index.
+
+**Test.** `TestOrderRisesAcrossAnOverrideWithASlowClock`, and `TestAConsumerThatNeverSetsAMarkBackTakesEachWriteOnce`, which mixes overrides and resends at random. Its first runs failed, since lost records of an earlier override spoilt the proof.
+
+**Cost.** Such a reset reads about 30 batches of each partition. The time in a lifted `order` is not the logged one.

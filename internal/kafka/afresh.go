@@ -1,0 +1,95 @@
+package kafka
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// Brokers can lose a topic together with its cursors, and the next run would then look like the first.
+// So the cluster keeps a note of each topic.
+
+// noteWithin bounds how long a note holds up the writes.
+const noteWithin = 2 * time.Second
+
+// Notes is client.Client, or anything like it.
+type Notes interface {
+	NoteTopic(ctx context.Context, topic, note string) error
+	FindTopic(ctx context.Context, topic string) (note string, found bool, err error)
+}
+
+// A note is what must outlast a topic's cursors.
+type note struct {
+	From  uint64 `json:"from"`
+	Split bool   `json:"split,omitempty"`
+	Lifts []lift `json:"lifts,omitempty"`
+}
+
+// keepNote tells the cluster of the topic, unless it has just tried to say the same. Writes go on whether or not that works.
+func (a *attempt) keepNote(ctx context.Context) {
+	text, _ := json.Marshal(note{a.at.From, a.at.Split, a.at.Lifts}) // plain data cannot fail
+	if a.Notes == nil || a.began.History == "" || string(text) == a.noted {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, noteWithin)
+	defer cancel()
+	a.noted = string(text)
+	err := a.Notes.NoteTopic(ctx, a.Topic, a.noted)
+	if a.unnoted = err != nil; a.unnoted {
+		a.warnOnce(fmt.Sprintf("the cluster keeps no note of topic %s yet, so a loss of both topics could pass for a first run. That needs format level 5, and a voter within reach", a.Topic))
+	}
+}
+
+// traces are what shows that a topic has been exported to, besides its cursors.
+type traces struct {
+	hadRecords bool
+	note       *note
+}
+
+func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
+	spans, err := a.spans(ctx, a.Topic)
+	for _, s := range spans {
+		t.hadRecords = t.hadRecords || s.end > 0
+	}
+	if err != nil || a.Notes == nil {
+		return t, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askWithin/3)
+	defer cancel()
+	switch text, found, err := a.Notes.FindTopic(ctx, a.Topic); {
+	case found:
+		t.note = new(note)
+		json.Unmarshal([]byte(text), t.note) // One that cannot be read still shows that there was a topic.
+	case err == nil || a.Reset:
+	case retryable(err) || ctx.Err() != nil:
+		a.wait("no replica says whether the topic is new", err.Error())
+		return t, errBeginAgain
+	default:
+		return t, err
+	}
+	return t, nil
+}
+
+// beginAfresh refuses a place that may skip writes, in a topic that may only have lost its cursor.
+func (a *attempt) beginAfresh(t traces) error {
+	if t == (traces{}) {
+		a.at.Split = true
+		return nil
+	}
+	if a.at.Reset = newResetName(); t.note != nil { // Consumers may have been told to drop the records that have no name.
+		a.at.Split, a.at.Lifts = t.note.Split, t.note.Lifts
+	}
+	switch {
+	case a.Reset:
+	case t.hadRecords && a.Query.FromNow:
+		return fmt.Errorf("topic %s has had records, but %s has no cursor, so beginning now may skip writes. "+
+			"Give --after the index that its consumers have reached, or add --reset for one run", a.Topic, a.cursorTopic())
+	case !t.hadRecords && (a.Query.FromNow || a.at.Through > t.note.From):
+		return fmt.Errorf("topic %s has been sent the writes after index %d, but these brokers have neither those nor a cursor, so beginning after %d may skip writes. "+
+			"Give --after %[2]d to send them all again. Or add --reset for one run, with --after the index that its consumers have reached", a.Topic, t.note.From, a.at.Through)
+	default:
+		a.Log.Warn("the topic has been exported to before, and has no cursor, so writes are sent again", "after", a.at.Through)
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package kafka
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"example.com/rulebook/api/feed"
+)
+
+type notebook map[string]string
+
+func (n notebook) NoteTopic(_ context.Context, topic, note string) error {
+	n[topic] = note
+	return nil
+}
+
+func (n notebook) FindTopic(_ context.Context, topic string) (string, bool, error) {
+	note, found := n[topic]
+	return note, found, nil
+}
+
+func (n notebook) use(e *Exporter) { e.Notes = n }
+
+func TestALossOfBothTopicsIsNotTakenForAFirstRun(t *testing.T) {
+	b, notes := newRig(t), notebook{}
+	now := func(e *Exporter) { e.Query.FromNow = true }
+	must(t, b.runThrough(10, notes.use))
+	b.broker.Close()
+	b.boot(t.TempDir())
+	for _, place := range []func(*Exporter){now, func(e *Exporter) { e.Query.After = 5 }} {
+		if err := b.runThrough(20, notes.use, place); err == nil || !strings.Contains(err.Error(), "Give --after 0 to send them all again") {
+			t.Fatalf("it ended with %v", err)
+		}
+	}
+	must(t, b.runThrough(20, notes.use))
+	if b.wantWrites(20); header(b.records(1)[0], "reset") == "" {
+		t.Error("the records have no reset's name, so a consumer that has been through an override would drop them")
+	}
+}
+
+// Release 1.3.0 has sent line 9 whole, and was killed before it had saved a cursor for that.
+func TestALineThatWentWholeIsNotSentAgainInParts(t *testing.T) {
+	b := newRig(t)
+	job := feed.Write{Index: 9, Time: began, Steps: []feed.Step{{Key: []byte("ann"), Name: "job:gift"}, {Key: []byte("bob"), Name: "job:gift"}}}
+	source := feedOf("h", []feed.Write{job})
+	must(t, b.runThrough(8, source))
+	old := &kgo.Record{Topic: "charges.cursor", Key: []byte("charges"), Value: []byte(`{"through":8,"history":"h"}`)}
+	must(t, b.client().ProduceSync(t.Context(), old).FirstErr())
+	must(t, b.runThrough(9, source))
+	must(t, b.runThrough(9, source, resetTo(0)))
+	must(t, b.broker.DeleteTopic("charges.cursor"))
+	must(t, b.runThrough(9, source))
+	for _, r := range b.records(3) {
+		if header(r, "id") != "h:9" || !strings.Contains(string(r.Value), "bob") {
+			t.Errorf("record %s holds %s", header(r, "id"), r.Value)
+		}
+	}
+	must(t, b.runThrough(9, source, func(e *Exporter) { e.Topic = "fresh" }))
+	if n := b.broker.PartitionInfo("fresh", 0).HighWatermark; n != 2 {
+		t.Errorf("a new topic got the line as %d records", n)
+	}
+}

@@ -1,0 +1,140 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"example.com/rulebook/api/feed"
+)
+
+// A new history's writes may be logged earlier than those that it has lost, and consumers would take them for repeats.
+// So their order is lifted. But a write that both histories share must keep its order, or it would count twice.
+//
+// A reset therefore looks up the first write that the topic has after its index, and keeps that in the cursor.
+// If the new history's first write is another, the two have parted, and all from there on is new.
+// Every exporter decides that alike, whatever the topic holds by then. See journal/bugs/slow-clock-lowers-kafka-order.md.
+
+// A rank is the time and the index in an order.
+type rank struct {
+	Time  int64  `json:"time"`
+	Index uint64 `json:"index"`
+}
+
+// parseRank returns zero for a record that is no exporter's.
+func parseRank(order string) (r rank) {
+	fmt.Sscanf(order, "%d:%d", &r.Time, &r.Index)
+	return r
+}
+
+// A lift puts the writes after an index halfway to some time. So they stay distinct and in order, and logged time catches up.
+type lift struct {
+	After   uint64 `json:"after"`
+	Towards int64  `json:"towards"`
+}
+
+// A doubt is a lift that waits for the first write after its index.
+type doubt struct {
+	After uint64 `json:"after"`
+	Sent  rank   `json:"sent"`            // a write that the topic has after that
+	First bool   `json:"first,omitempty"` // and its history had none in between
+	Above int64  `json:"above"`           // the highest time in the topic
+}
+
+func (f *form) rankOf(w *feed.Write) rank {
+	logged := w.Time.UnixNano()
+	r := rank{logged, w.Index}
+	for _, l := range f.Lifts {
+		if w.Index > l.After {
+			r.Time = max(r.Time, logged+(l.Towards-logged)/2)
+		}
+	}
+	return r
+}
+
+// decide takes each write that gets a record, in order.
+func (f *form) decide(w *feed.Write) {
+	d := f.Doubt
+	if d == nil || w.Index <= d.After {
+		return
+	}
+	f.Doubt = nil
+	r := f.rankOf(w)
+	if parted := r != d.Sent && (d.First || r.Index >= d.Sent.Index); parted && r.Time <= d.Above {
+		f.Lifts = append(slices.Clip(f.Lifts), lift{d.After, 2*(d.Above+1) - w.Time.UnixNano()})
+	}
+}
+
+// findDoubt returns nil if the topic has no write after an index, or cannot be searched.
+func (a *attempt) findDoubt(ctx context.Context, saved cursor, after uint64) (*doubt, error) {
+	searching, cancel := context.WithTimeout(ctx, askWithin/2)
+	defer cancel()
+	edges, highest, err := a.searchAfter(searching, saved, after)
+	if errors.Is(err, kerr.TopicAuthorizationFailed) || err != nil && searching.Err() != nil && ctx.Err() == nil {
+		a.Log.Warn("it cannot search the topic, so the new history's writes may have a lower order than the lost ones", "cause", err)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	d := &doubt{After: after, First: saved.From <= after, Above: highest}
+	for partition, w := range saved.Last {
+		last := parseRank(w.Order)
+		d.Above = max(d.Above, last.Time)
+		d.First = d.First && (last.Index <= after || edges[partition].next != nil || edges[partition].before == w.Order)
+	}
+	known := saved.Through // up to which the edges miss no write
+	for _, e := range edges {
+		if e.next == nil {
+			continue
+		}
+		sent, follows := parseRank(header(e.next, "order")), header(e.next, followsHeader)
+		if end, _ := saved.endOf(header(e.next, resetHeader)); sent.Index > end {
+			known = min(known, end)
+		} else if (d.Sent == rank{} || sent.Index < d.Sent.Index) {
+			d.Sent = sent
+		}
+		d.First = d.First && (follows == e.before || parseRank(follows).Index <= after)
+	}
+	if d.First = d.First && d.Sent.Index <= known; d.Sent == (rank{}) {
+		return nil, nil
+	}
+	return d, nil
+}
+
+// An edge is where a partition passes an index. Repeats can make several, so only the follows header proves that none is missed.
+type edge struct {
+	before string // the order of the record before
+	next   *kgo.Record
+}
+
+// searchAfter bisects each partition, beginning at its end. It also returns the highest time that it met.
+func (a *attempt) searchAfter(ctx context.Context, saved cursor, after uint64) (edges map[int32]edge, highest int64, err error) {
+	left, err := a.spans(ctx, a.Topic)
+	edges, probes := map[int32]edge{}, map[int32]int64{}
+	for partition, s := range left {
+		if !s.empty() {
+			probes[partition] = s.end - 1
+		}
+	}
+	for err == nil && len(probes) > 0 {
+		var records map[int32]*kgo.Record
+		records, err = a.fetch(ctx, a.Topic, probes)
+		for partition, r := range records {
+			s, met := left[partition], parseRank(header(r, "order"))
+			if end, _ := saved.endOf(header(r, resetHeader)); min(met.Index, end) > after {
+				edges[partition], s.end = edge{edges[partition].before, r}, probes[partition]
+			} else {
+				edges[partition], s.start = edge{header(r, "order"), edges[partition].next}, probes[partition]+1
+			}
+			highest, left[partition], probes[partition] = max(highest, met.Time), s, (s.start+s.end)/2
+			if s.empty() {
+				delete(probes, partition)
+			}
+		}
+	}
+	return edges, highest, err
+}

@@ -1,0 +1,108 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kfake"
+
+	"example.com/rulebook/api/feed"
+	"example.com/rulebook/client"
+)
+
+// After a vouch, logged time may lag by as long as the cluster was stopped.
+func TestOrderRisesAcrossAnOverrideWithASlowClock(t *testing.T) {
+	for _, index := range []uint64{10, 9} { // The lost history had a read at 9.
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			b := newRig(t)
+			for i, p := range []client.FeedPart{part("old", write(8, 1), write(10, 60)), part("new", write(index, 2))} {
+				e := b.exporter()
+				e.Source, e.Reset, e.Query = historyOf(p), i > 0, client.FeedQuery{After: p.Writes[0].Index - 1, History: p.History}
+				must(t, e.Run(t.Context()))
+			}
+			records := b.records(3)
+			if lost, later := header(records[1], "order"), header(records[2], "order"); later <= lost {
+				t.Errorf("the new write's order is not above the lost one's: %s, after %s", later, lost)
+			}
+		})
+	}
+}
+
+// feedOf gives the stretch of some writes that it is asked for.
+func feedOf(history string, writes []feed.Write) func(*Exporter) {
+	return func(e *Exporter) {
+		e.Query.History = history
+		e.Source = func(_ context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+			stretch := slices.DeleteFunc(slices.Clone(writes), func(w feed.Write) bool { return w.Index <= q.After || w.Index > q.Until })
+			return func(yield func(client.FeedPart, error) bool) {
+				yield(client.FeedPart{Writes: stretch, Mark: feed.Mark{Through: q.Until, History: history}}, nil)
+			}
+		}
+	}
+}
+
+// Each override sets logged time back to that of the last write which it keeps.
+// Between them, operators have old stretches sent again, and one override in four loses nothing and is reset too far back.
+func TestAConsumerThatNeverSetsAMarkBackTakesEachWriteOnce(t *testing.T) {
+	const partitions = 3
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			b, random := newRigOf(t, kfake.NumBrokers(1), kfake.DefaultNumPartitions(partitions)), rand.New(rand.NewPCG(seed, 0))
+			ledger, made := []feed.Write{write(1, 1)}, 1
+			last := func() feed.Write { return ledger[len(ledger)-1] }
+			for era := range 5 {
+				history := fmt.Sprint("h", era)
+				after := random.Uint64N(last().Index)
+				if era > 0 && random.IntN(4) > 0 {
+					ledger = ledger[:1+random.IntN(len(ledger))]
+					after = last().Index
+				}
+				if era > 0 { // It ends before the history has a write.
+					must(t, b.runThrough(after, feedOf(history, ledger), resetTo(after)))
+				}
+				for range 20 {
+					w := last()
+					w.Index, w.Time = w.Index+1+random.Uint64N(2), w.Time.Add(time.Duration(random.Int64N(1e9)))
+					w.Method, w.Keys = fmt.Sprint("m", made), [][]byte{fmt.Append(nil, random.IntN(6))}
+					ledger, made = append(ledger, w), made+1
+				}
+				must(t, b.runThrough(last().Index, feedOf(history, ledger)))
+				if random.IntN(2) == 0 {
+					must(t, b.runThrough(last().Index, feedOf(history, ledger), resetTo(random.Uint64N(last().Index))))
+				}
+			}
+			var held int
+			for partition := range int32(partitions) {
+				held += int(b.broker.PartitionInfo("charges", partition).HighWatermark)
+			}
+			highest, taken := map[string]string{}, map[string]int{}
+			for _, r := range b.records(held) {
+				if order := header(r, "order"); order > highest[string(r.Key)] {
+					highest[string(r.Key)] = order
+					taken[string(r.Value)]++
+				}
+			}
+			if most := slices.Max(slices.Collect(maps.Values(taken))); len(taken) != made || most > 1 {
+				t.Errorf("it took %d of %d writes, and one %d times", len(taken), made, most)
+			}
+		})
+	}
+}
+
+// Write 2 is gone from the topic, so that the first record after the reset's index is not the first write after it.
+func TestAKeptWriteKeepsItsOrderThoughRetentionHasTakenIt(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(4, ledger("old")))
+	before := b.records(4)
+	must(t, b.broker.DeleteRecords("charges", 0, 2))
+	must(t, b.runThrough(4, ledger("new"), resetTo(1)))
+	if first, again := header(before[1], "order"), header(b.records(5)[2], "order"); first != again {
+		t.Errorf("write 2 had the order %s, and now has %s", first, again)
+	}
+}
