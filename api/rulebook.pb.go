@@ -138,6 +138,61 @@ func (Action) EnumDescriptor() ([]byte, []int) {
 	return file_rulebook_proto_rawDescGZIP(), []int{1}
 }
 
+type OutletKind int32
+
+const (
+	OutletKind_OUTLET_KIND_UNSPECIFIED OutletKind = 0
+	// It needs --archiver.
+	OutletKind_OUTLET_KIND_ARCHIVE OutletKind = 1
+	// It needs an operator.
+	OutletKind_OUTLET_KIND_RETIRED_ARCHIVE OutletKind = 2
+	// It needs --read feed.
+	OutletKind_OUTLET_KIND_TOPIC OutletKind = 3
+)
+
+// Enum value maps for OutletKind.
+var (
+	OutletKind_name = map[int32]string{
+		0: "OUTLET_KIND_UNSPECIFIED",
+		1: "OUTLET_KIND_ARCHIVE",
+		2: "OUTLET_KIND_RETIRED_ARCHIVE",
+		3: "OUTLET_KIND_TOPIC",
+	}
+	OutletKind_value = map[string]int32{
+		"OUTLET_KIND_UNSPECIFIED":     0,
+		"OUTLET_KIND_ARCHIVE":         1,
+		"OUTLET_KIND_RETIRED_ARCHIVE": 2,
+		"OUTLET_KIND_TOPIC":           3,
+	}
+)
+
+func (x OutletKind) Enum() *OutletKind {
+	p := new(OutletKind)
+	*p = x
+	return p
+}
+
+func (x OutletKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OutletKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_rulebook_proto_enumTypes[2].Descriptor()
+}
+
+func (OutletKind) Type() protoreflect.EnumType {
+	return &file_rulebook_proto_enumTypes[2]
+}
+
+func (x OutletKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OutletKind.Descriptor instead.
+func (OutletKind) EnumDescriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{2}
+}
+
 // Command asks for one method to be run.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5567,6 +5622,120 @@ func (x *ArchiveReport) GetLevel() uint32 {
 	return 0
 }
 
+type OutletRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  OutletKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=rulebook.v1.OutletKind" json:"kind,omitempty"`
+	Place string                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
+	// What to remember, which only a voter takes. Without it, the request is a linearizable read.
+	Note          *string `protobuf:"bytes,3,opt,name=note,proto3,oneof" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutletRequest) Reset() {
+	*x = OutletRequest{}
+	mi := &file_rulebook_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutletRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutletRequest) ProtoMessage() {}
+
+func (x *OutletRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutletRequest.ProtoReflect.Descriptor instead.
+func (*OutletRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *OutletRequest) GetKind() OutletKind {
+	if x != nil {
+		return x.Kind
+	}
+	return OutletKind_OUTLET_KIND_UNSPECIFIED
+}
+
+func (x *OutletRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *OutletRequest) GetNote() string {
+	if x != nil && x.Note != nil {
+		return *x.Note
+	}
+	return ""
+}
+
+type OutletReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// After a retirement, this says that an archive was noted in that place.
+	Found         bool   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	Note          string `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutletReply) Reset() {
+	*x = OutletReply{}
+	mi := &file_rulebook_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutletReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutletReply) ProtoMessage() {}
+
+func (x *OutletReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutletReply.ProtoReflect.Descriptor instead.
+func (*OutletReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *OutletReply) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *OutletReply) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
 type RetireArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -5576,7 +5745,7 @@ type RetireArchiveRequest struct {
 
 func (x *RetireArchiveRequest) Reset() {
 	*x = RetireArchiveRequest{}
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5588,7 +5757,7 @@ func (x *RetireArchiveRequest) String() string {
 func (*RetireArchiveRequest) ProtoMessage() {}
 
 func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5601,7 +5770,7 @@ func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RetireArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{75}
+	return file_rulebook_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RetireArchiveRequest) GetName() string {
@@ -5621,7 +5790,7 @@ type RetireArchiveReply struct {
 
 func (x *RetireArchiveReply) Reset() {
 	*x = RetireArchiveReply{}
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5633,7 +5802,7 @@ func (x *RetireArchiveReply) String() string {
 func (*RetireArchiveReply) ProtoMessage() {}
 
 func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5646,7 +5815,7 @@ func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveReply.ProtoReflect.Descriptor instead.
 func (*RetireArchiveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{76}
+	return file_rulebook_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RetireArchiveReply) GetKnown() bool {
@@ -5671,7 +5840,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5683,7 +5852,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5696,7 +5865,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{77}
+	return file_rulebook_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -5728,7 +5897,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5740,7 +5909,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5753,7 +5922,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{78}
+	return file_rulebook_proto_rawDescGZIP(), []int{80}
 }
 
 type RejoinRequest struct {
@@ -5764,7 +5933,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[79]
+	mi := &file_rulebook_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5776,7 +5945,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[79]
+	mi := &file_rulebook_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5789,7 +5958,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{79}
+	return file_rulebook_proto_rawDescGZIP(), []int{81}
 }
 
 type RejoinReply struct {
@@ -5802,7 +5971,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[80]
+	mi := &file_rulebook_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5814,7 +5983,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[80]
+	mi := &file_rulebook_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5827,7 +5996,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{80}
+	return file_rulebook_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -6273,7 +6442,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x18alarm_after_milliseconds\x18\x05 \x01(\x04R\x16alarmAfterMilliseconds\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x0e\n" +
 	"\x02id\x18\a \x01(\tR\x02id\x12\x14\n" +
-	"\x05level\x18\b \x01(\rR\x05level\"*\n" +
+	"\x05level\x18\b \x01(\rR\x05level\"t\n" +
+	"\rOutletRequest\x12+\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x17.rulebook.v1.OutletKindR\x04kind\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\tR\x05place\x12\x17\n" +
+	"\x04note\x18\x03 \x01(\tH\x00R\x04note\x88\x01\x01B\a\n" +
+	"\x05_note\"7\n" +
+	"\vOutletReply\x12\x14\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\x12\x12\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\"*\n" +
 	"\x14RetireArchiveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
 	"\x12RetireArchiveReply\x12\x14\n" +
@@ -6298,7 +6475,13 @@ const file_rulebook_proto_rawDesc = "" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
 	"\rACTION_RESUME\x10\x03\x12\x17\n" +
 	"\x13ACTION_PAUSE_TIMERS\x10\x04\x12\x18\n" +
-	"\x14ACTION_RESUME_TIMERS\x10\x052\xc4\x13\n" +
+	"\x14ACTION_RESUME_TIMERS\x10\x05*z\n" +
+	"\n" +
+	"OutletKind\x12\x1b\n" +
+	"\x17OUTLET_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13OUTLET_KIND_ARCHIVE\x10\x01\x12\x1f\n" +
+	"\x1bOUTLET_KIND_RETIRED_ARCHIVE\x10\x02\x12\x15\n" +
+	"\x11OUTLET_KIND_TOPIC\x10\x032\x84\x14\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -6332,7 +6515,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bPostPlan\x12\x11.rulebook.v1.Plan\x1a\x1a.rulebook.v1.PostPlanReply\x12F\n" +
 	"\fReadReleased\x12\x1c.rulebook.v1.ReleasedRequest\x1a\x18.rulebook.v1.ReleasedLog\x12E\n" +
 	"\rReportArchive\x12\x1a.rulebook.v1.ArchiveReport\x1a\x18.rulebook.v1.ReleasedLog\x12S\n" +
-	"\rRetireArchive\x12!.rulebook.v1.RetireArchiveRequest\x1a\x1f.rulebook.v1.RetireArchiveReply\x12?\n" +
+	"\rRetireArchive\x12!.rulebook.v1.RetireArchiveRequest\x1a\x1f.rulebook.v1.RetireArchiveReply\x12>\n" +
+	"\x06Outlet\x12\x1a.rulebook.v1.OutletRequest\x1a\x18.rulebook.v1.OutletReply\x12?\n" +
 	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12;\n" +
 	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
 	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReply\x128\n" +
@@ -6352,219 +6536,225 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 	return file_rulebook_proto_rawDescData
 }
 
-var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
-	(*Command)(nil),              // 2: rulebook.v1.Command
-	(*Answer)(nil),               // 3: rulebook.v1.Answer
-	(*Refusal)(nil),              // 4: rulebook.v1.Refusal
-	(*Commands)(nil),             // 5: rulebook.v1.Commands
-	(*Answers)(nil),              // 6: rulebook.v1.Answers
-	(*Pulse)(nil),                // 7: rulebook.v1.Pulse
-	(*PositionRequest)(nil),      // 8: rulebook.v1.PositionRequest
-	(*PositionReply)(nil),        // 9: rulebook.v1.PositionReply
-	(*PingRequest)(nil),          // 10: rulebook.v1.PingRequest
-	(*PingReply)(nil),            // 11: rulebook.v1.PingReply
-	(*FeedRequest)(nil),          // 12: rulebook.v1.FeedRequest
-	(*FeedPart)(nil),             // 13: rulebook.v1.FeedPart
-	(*Write)(nil),                // 14: rulebook.v1.Write
-	(*Event)(nil),                // 15: rulebook.v1.Event
-	(*EntryStep)(nil),            // 16: rulebook.v1.EntryStep
-	(*DescribeRequest)(nil),      // 17: rulebook.v1.DescribeRequest
-	(*Description)(nil),          // 18: rulebook.v1.Description
-	(*Method)(nil),               // 19: rulebook.v1.Method
-	(*VersionsRequest)(nil),      // 20: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),          // 21: rulebook.v1.VersionList
-	(*Version)(nil),              // 22: rulebook.v1.Version
-	(*Probation)(nil),            // 23: rulebook.v1.Probation
-	(*Jump)(nil),                 // 24: rulebook.v1.Jump
-	(*OutcomeCounts)(nil),        // 25: rulebook.v1.OutcomeCounts
-	(*StatusRequest)(nil),        // 26: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),          // 27: rulebook.v1.StatusReply
-	(*Chunk)(nil),                // 28: rulebook.v1.Chunk
-	(*StageReply)(nil),           // 29: rulebook.v1.StageReply
-	(*ProgressRequest)(nil),      // 30: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),        // 31: rulebook.v1.ProgressReply
-	(*Schedule)(nil),             // 32: rulebook.v1.Schedule
-	(*Staged)(nil),               // 33: rulebook.v1.Staged
-	(*Vote)(nil),                 // 34: rulebook.v1.Vote
-	(*Migration)(nil),            // 35: rulebook.v1.Migration
-	(*Activation)(nil),           // 36: rulebook.v1.Activation
-	(*Activated)(nil),            // 37: rulebook.v1.Activated
-	(*RollbackRequest)(nil),      // 38: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),         // 39: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),           // 40: rulebook.v1.SteerReply
-	(*ListRequest)(nil),          // 41: rulebook.v1.ListRequest
-	(*ListReply)(nil),            // 42: rulebook.v1.ListReply
-	(*JobRequest)(nil),           // 43: rulebook.v1.JobRequest
-	(*DropRequest)(nil),          // 44: rulebook.v1.DropRequest
-	(*RevokeRequest)(nil),        // 45: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),          // 46: rulebook.v1.RevokeReply
-	(*SetRelaysRequest)(nil),     // 47: rulebook.v1.SetRelaysRequest
-	(*SetRelaysReply)(nil),       // 48: rulebook.v1.SetRelaysReply
-	(*SetPatienceRequest)(nil),   // 49: rulebook.v1.SetPatienceRequest
-	(*SetPatienceReply)(nil),     // 50: rulebook.v1.SetPatienceReply
-	(*SetQuotasRequest)(nil),     // 51: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),       // 52: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil),    // 53: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),      // 54: rulebook.v1.RaiseLevelReply
-	(*ChangeVotersRequest)(nil),  // 55: rulebook.v1.ChangeVotersRequest
-	(*ChangeVotersReply)(nil),    // 56: rulebook.v1.ChangeVotersReply
-	(*DownloadRequest)(nil),      // 57: rulebook.v1.DownloadRequest
-	(*Direction)(nil),            // 58: rulebook.v1.Direction
-	(*RehearsalReport)(nil),      // 59: rulebook.v1.RehearsalReport
-	(*Plan)(nil),                 // 60: rulebook.v1.Plan
-	(*CueRequest)(nil),           // 61: rulebook.v1.CueRequest
-	(*CueReply)(nil),             // 62: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),        // 63: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),        // 64: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),           // 65: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),         // 66: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),           // 67: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),       // 68: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),         // 69: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),          // 70: rulebook.v1.LogPosition
-	(*LogRequest)(nil),           // 71: rulebook.v1.LogRequest
-	(*LogPart)(nil),              // 72: rulebook.v1.LogPart
-	(*LogBatch)(nil),             // 73: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),      // 74: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),          // 75: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),        // 76: rulebook.v1.ArchiveReport
-	(*RetireArchiveRequest)(nil), // 77: rulebook.v1.RetireArchiveRequest
-	(*RetireArchiveReply)(nil),   // 78: rulebook.v1.RetireArchiveReply
-	(*BootstrapPart)(nil),        // 79: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),       // 80: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),        // 81: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),          // 82: rulebook.v1.RejoinReply
-	nil,                          // 83: rulebook.v1.Answers.DescriptionsEntry
-	nil,                          // 84: rulebook.v1.Answers.DeflatedDescriptionsEntry
-	nil,                          // 85: rulebook.v1.FeedPart.DescriptionsEntry
-	nil,                          // 86: rulebook.v1.ReleasedLog.MarksEntry
+	(OutletKind)(0),              // 2: rulebook.v1.OutletKind
+	(*Command)(nil),              // 3: rulebook.v1.Command
+	(*Answer)(nil),               // 4: rulebook.v1.Answer
+	(*Refusal)(nil),              // 5: rulebook.v1.Refusal
+	(*Commands)(nil),             // 6: rulebook.v1.Commands
+	(*Answers)(nil),              // 7: rulebook.v1.Answers
+	(*Pulse)(nil),                // 8: rulebook.v1.Pulse
+	(*PositionRequest)(nil),      // 9: rulebook.v1.PositionRequest
+	(*PositionReply)(nil),        // 10: rulebook.v1.PositionReply
+	(*PingRequest)(nil),          // 11: rulebook.v1.PingRequest
+	(*PingReply)(nil),            // 12: rulebook.v1.PingReply
+	(*FeedRequest)(nil),          // 13: rulebook.v1.FeedRequest
+	(*FeedPart)(nil),             // 14: rulebook.v1.FeedPart
+	(*Write)(nil),                // 15: rulebook.v1.Write
+	(*Event)(nil),                // 16: rulebook.v1.Event
+	(*EntryStep)(nil),            // 17: rulebook.v1.EntryStep
+	(*DescribeRequest)(nil),      // 18: rulebook.v1.DescribeRequest
+	(*Description)(nil),          // 19: rulebook.v1.Description
+	(*Method)(nil),               // 20: rulebook.v1.Method
+	(*VersionsRequest)(nil),      // 21: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),          // 22: rulebook.v1.VersionList
+	(*Version)(nil),              // 23: rulebook.v1.Version
+	(*Probation)(nil),            // 24: rulebook.v1.Probation
+	(*Jump)(nil),                 // 25: rulebook.v1.Jump
+	(*OutcomeCounts)(nil),        // 26: rulebook.v1.OutcomeCounts
+	(*StatusRequest)(nil),        // 27: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),          // 28: rulebook.v1.StatusReply
+	(*Chunk)(nil),                // 29: rulebook.v1.Chunk
+	(*StageReply)(nil),           // 30: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),      // 31: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),        // 32: rulebook.v1.ProgressReply
+	(*Schedule)(nil),             // 33: rulebook.v1.Schedule
+	(*Staged)(nil),               // 34: rulebook.v1.Staged
+	(*Vote)(nil),                 // 35: rulebook.v1.Vote
+	(*Migration)(nil),            // 36: rulebook.v1.Migration
+	(*Activation)(nil),           // 37: rulebook.v1.Activation
+	(*Activated)(nil),            // 38: rulebook.v1.Activated
+	(*RollbackRequest)(nil),      // 39: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),         // 40: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),           // 41: rulebook.v1.SteerReply
+	(*ListRequest)(nil),          // 42: rulebook.v1.ListRequest
+	(*ListReply)(nil),            // 43: rulebook.v1.ListReply
+	(*JobRequest)(nil),           // 44: rulebook.v1.JobRequest
+	(*DropRequest)(nil),          // 45: rulebook.v1.DropRequest
+	(*RevokeRequest)(nil),        // 46: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),          // 47: rulebook.v1.RevokeReply
+	(*SetRelaysRequest)(nil),     // 48: rulebook.v1.SetRelaysRequest
+	(*SetRelaysReply)(nil),       // 49: rulebook.v1.SetRelaysReply
+	(*SetPatienceRequest)(nil),   // 50: rulebook.v1.SetPatienceRequest
+	(*SetPatienceReply)(nil),     // 51: rulebook.v1.SetPatienceReply
+	(*SetQuotasRequest)(nil),     // 52: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),       // 53: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil),    // 54: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),      // 55: rulebook.v1.RaiseLevelReply
+	(*ChangeVotersRequest)(nil),  // 56: rulebook.v1.ChangeVotersRequest
+	(*ChangeVotersReply)(nil),    // 57: rulebook.v1.ChangeVotersReply
+	(*DownloadRequest)(nil),      // 58: rulebook.v1.DownloadRequest
+	(*Direction)(nil),            // 59: rulebook.v1.Direction
+	(*RehearsalReport)(nil),      // 60: rulebook.v1.RehearsalReport
+	(*Plan)(nil),                 // 61: rulebook.v1.Plan
+	(*CueRequest)(nil),           // 62: rulebook.v1.CueRequest
+	(*CueReply)(nil),             // 63: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),        // 64: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),        // 65: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),           // 66: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),         // 67: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),           // 68: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),       // 69: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),         // 70: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),          // 71: rulebook.v1.LogPosition
+	(*LogRequest)(nil),           // 72: rulebook.v1.LogRequest
+	(*LogPart)(nil),              // 73: rulebook.v1.LogPart
+	(*LogBatch)(nil),             // 74: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),      // 75: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),          // 76: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),        // 77: rulebook.v1.ArchiveReport
+	(*OutletRequest)(nil),        // 78: rulebook.v1.OutletRequest
+	(*OutletReply)(nil),          // 79: rulebook.v1.OutletReply
+	(*RetireArchiveRequest)(nil), // 80: rulebook.v1.RetireArchiveRequest
+	(*RetireArchiveReply)(nil),   // 81: rulebook.v1.RetireArchiveReply
+	(*BootstrapPart)(nil),        // 82: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),       // 83: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),        // 84: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),          // 85: rulebook.v1.RejoinReply
+	nil,                          // 86: rulebook.v1.Answers.DescriptionsEntry
+	nil,                          // 87: rulebook.v1.Answers.DeflatedDescriptionsEntry
+	nil,                          // 88: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 89: rulebook.v1.ReleasedLog.MarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
-	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
-	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
-	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	83, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	84, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
-	7,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
-	3,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
-	4,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
-	14, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	85, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	5,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
+	3,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
+	4,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
+	86, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	87, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
+	8,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
+	4,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
+	5,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
+	15, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
+	88, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 11: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
-	15, // 12: rulebook.v1.Write.events:type_name -> rulebook.v1.Event
-	16, // 13: rulebook.v1.Write.steps:type_name -> rulebook.v1.EntryStep
+	16, // 12: rulebook.v1.Write.events:type_name -> rulebook.v1.Event
+	17, // 13: rulebook.v1.Write.steps:type_name -> rulebook.v1.EntryStep
 	0,  // 14: rulebook.v1.EntryStep.outcome:type_name -> rulebook.v1.Outcome
-	15, // 15: rulebook.v1.EntryStep.events:type_name -> rulebook.v1.Event
-	19, // 16: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
-	22, // 17: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
-	23, // 18: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
-	24, // 19: rulebook.v1.Probation.jump:type_name -> rulebook.v1.Jump
-	25, // 20: rulebook.v1.Jump.before:type_name -> rulebook.v1.OutcomeCounts
-	25, // 21: rulebook.v1.Jump.now:type_name -> rulebook.v1.OutcomeCounts
-	22, // 22: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
-	33, // 23: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
-	35, // 24: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
-	32, // 25: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
-	22, // 26: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
-	34, // 27: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
-	23, // 28: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
+	16, // 15: rulebook.v1.EntryStep.events:type_name -> rulebook.v1.Event
+	20, // 16: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
+	23, // 17: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
+	24, // 18: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
+	25, // 19: rulebook.v1.Probation.jump:type_name -> rulebook.v1.Jump
+	26, // 20: rulebook.v1.Jump.before:type_name -> rulebook.v1.OutcomeCounts
+	26, // 21: rulebook.v1.Jump.now:type_name -> rulebook.v1.OutcomeCounts
+	23, // 22: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
+	34, // 23: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
+	36, // 24: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
+	33, // 25: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
+	23, // 26: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
+	35, // 27: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
+	24, // 28: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 29: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	23, // 30: rulebook.v1.Direction.probation:type_name -> rulebook.v1.Probation
-	60, // 31: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	70, // 32: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	70, // 33: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	73, // 34: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	70, // 35: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	70, // 36: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	70, // 37: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	73, // 38: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	86, // 39: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
-	2,  // 40: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 41: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 42: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	10, // 43: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	12, // 44: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	17, // 45: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	20, // 46: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	26, // 47: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	28, // 48: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	30, // 49: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	36, // 50: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	38, // 51: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	39, // 52: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	51, // 53: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	53, // 54: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	55, // 55: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	49, // 56: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
-	57, // 57: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	41, // 58: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
-	41, // 59: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
-	41, // 60: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
-	41, // 61: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
-	43, // 62: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
-	44, // 63: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
-	45, // 64: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	47, // 65: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	58, // 66: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	61, // 67: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	60, // 68: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	74, // 69: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	76, // 70: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	77, // 71: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	64, // 72: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	66, // 73: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	68, // 74: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	71, // 75: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	81, // 76: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	79, // 77: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 78: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 79: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 80: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 81: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 82: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	18, // 83: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	21, // 84: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	27, // 85: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	29, // 86: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	31, // 87: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	37, // 88: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	37, // 89: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	40, // 90: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	52, // 91: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	54, // 92: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	56, // 93: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	50, // 94: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
-	28, // 95: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	42, // 96: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
-	42, // 97: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
-	42, // 98: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
-	42, // 99: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
-	40, // 100: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
-	40, // 101: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
-	46, // 102: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	48, // 103: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	59, // 104: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	62, // 105: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	63, // 106: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	75, // 107: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	75, // 108: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	78, // 109: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	65, // 110: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	67, // 111: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	69, // 112: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	72, // 113: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	82, // 114: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	80, // 115: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	78, // [78:116] is the sub-list for method output_type
-	40, // [40:78] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	24, // 30: rulebook.v1.Direction.probation:type_name -> rulebook.v1.Probation
+	61, // 31: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	71, // 32: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	71, // 33: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	74, // 34: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	71, // 35: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	71, // 36: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	71, // 37: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	74, // 38: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	89, // 39: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	2,  // 40: rulebook.v1.OutletRequest.kind:type_name -> rulebook.v1.OutletKind
+	3,  // 41: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	6,  // 42: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	9,  // 43: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	11, // 44: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	13, // 45: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	18, // 46: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	21, // 47: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	27, // 48: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	29, // 49: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	31, // 50: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	37, // 51: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	39, // 52: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	40, // 53: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	52, // 54: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	54, // 55: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	56, // 56: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	50, // 57: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
+	58, // 58: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	42, // 59: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
+	42, // 60: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
+	42, // 61: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
+	42, // 62: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
+	44, // 63: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
+	45, // 64: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
+	46, // 65: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	48, // 66: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	59, // 67: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	62, // 68: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	61, // 69: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	75, // 70: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	77, // 71: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	80, // 72: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	78, // 73: rulebook.v1.Rulebook.Outlet:input_type -> rulebook.v1.OutletRequest
+	65, // 74: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	67, // 75: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	69, // 76: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	72, // 77: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	84, // 78: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	82, // 79: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	4,  // 80: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	7,  // 81: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	10, // 82: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	12, // 83: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	14, // 84: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	19, // 85: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	22, // 86: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	28, // 87: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	30, // 88: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	32, // 89: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	38, // 90: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	38, // 91: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	41, // 92: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	53, // 93: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	55, // 94: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	57, // 95: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	51, // 96: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
+	29, // 97: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	43, // 98: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
+	43, // 99: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
+	43, // 100: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
+	43, // 101: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
+	41, // 102: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
+	41, // 103: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
+	47, // 104: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	49, // 105: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	60, // 106: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	63, // 107: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	64, // 108: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	76, // 109: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	76, // 110: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	81, // 111: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	79, // 112: rulebook.v1.Rulebook.Outlet:output_type -> rulebook.v1.OutletReply
+	66, // 113: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	68, // 114: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	70, // 115: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	73, // 116: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	85, // 117: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	83, // 118: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	80, // [80:119] is the sub-list for method output_type
+	41, // [41:80] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -6574,13 +6764,14 @@ func file_rulebook_proto_init() {
 	}
 	file_rulebook_proto_msgTypes[10].OneofWrappers = []any{}
 	file_rulebook_proto_msgTypes[39].OneofWrappers = []any{}
+	file_rulebook_proto_msgTypes[75].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   85,
+			NumEnums:      3,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,6 +54,7 @@ const (
 	Rulebook_ReadReleased_FullMethodName  = "/rulebook.v1.Rulebook/ReadReleased"
 	Rulebook_ReportArchive_FullMethodName = "/rulebook.v1.Rulebook/ReportArchive"
 	Rulebook_RetireArchive_FullMethodName = "/rulebook.v1.Rulebook/RetireArchive"
+	Rulebook_Outlet_FullMethodName        = "/rulebook.v1.Rulebook/Outlet"
 	Rulebook_Backup_FullMethodName        = "/rulebook.v1.Rulebook/Backup"
 	Rulebook_Vouch_FullMethodName         = "/rulebook.v1.Rulebook/Vouch"
 	Rulebook_Resolve_FullMethodName       = "/rulebook.v1.Rulebook/Resolve"
@@ -133,6 +134,8 @@ type RulebookClient interface {
 	ReportArchive(ctx context.Context, in *ArchiveReport, opts ...grpc.CallOption) (*ReleasedLog, error)
 	// RetireArchive has this replica forget an archive, and stop keeping its log. It needs an operator.
 	RetireArchive(ctx context.Context, in *RetireArchiveRequest, opts ...grpc.CallOption) (*RetireArchiveReply, error)
+	// Outlet notes or looks up an archive or a Kafka topic, which the cluster remembers from format level 5 on.
+	Outlet(ctx context.Context, in *OutletRequest, opts ...grpc.CallOption) (*OutletReply, error)
 	// Backup streams a snapshot that holds every command answered so far.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error)
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
@@ -492,6 +495,16 @@ func (c *rulebookClient) RetireArchive(ctx context.Context, in *RetireArchiveReq
 	return out, nil
 }
 
+func (c *rulebookClient) Outlet(ctx context.Context, in *OutletRequest, opts ...grpc.CallOption) (*OutletReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OutletReply)
+	err := c.cc.Invoke(ctx, Rulebook_Outlet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[3], Rulebook_Backup_FullMethodName, cOpts...)
@@ -644,6 +657,8 @@ type RulebookServer interface {
 	ReportArchive(context.Context, *ArchiveReport) (*ReleasedLog, error)
 	// RetireArchive has this replica forget an archive, and stop keeping its log. It needs an operator.
 	RetireArchive(context.Context, *RetireArchiveRequest) (*RetireArchiveReply, error)
+	// Outlet notes or looks up an archive or a Kafka topic, which the cluster remembers from format level 5 on.
+	Outlet(context.Context, *OutletRequest) (*OutletReply, error)
 	// Backup streams a snapshot that holds every command answered so far.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
@@ -763,6 +778,9 @@ func (UnimplementedRulebookServer) ReportArchive(context.Context, *ArchiveReport
 }
 func (UnimplementedRulebookServer) RetireArchive(context.Context, *RetireArchiveRequest) (*RetireArchiveReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireArchive not implemented")
+}
+func (UnimplementedRulebookServer) Outlet(context.Context, *OutletRequest) (*OutletReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Outlet not implemented")
 }
 func (UnimplementedRulebookServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -1350,6 +1368,24 @@ func _Rulebook_RetireArchive_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_Outlet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OutletRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Outlet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Outlet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Outlet(ctx, req.(*OutletRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1555,6 +1591,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetireArchive",
 			Handler:    _Rulebook_RetireArchive_Handler,
+		},
+		{
+			MethodName: "Outlet",
+			Handler:    _Rulebook_Outlet_Handler,
 		},
 		{
 			MethodName: "Vouch",

@@ -92,6 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	group, work := errgroup.WithContext(work)
 	group.Go(func() error { return a.sources.watch(work) })
+	group.Go(func() error { a.keepNoted(work); return nil })
 	group.Go(func() error { (&keeper{archiver: a}).run(work); return nil })
 	group.Go(func() error {
 		defer stop()

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/archive/store"
+	"example.com/rulebook/internal/release"
 )
 
 // archivePingAfter is how long a quiet cluster's archive may refuse --until-time.
@@ -89,7 +91,7 @@ func (c *archiveCommand) awaitCluster(ctx context.Context, out *output) (client.
 	}
 }
 
-// retire tells each replica, since each remembers for itself.
+// retire tells each replica, since each remembers for itself, and then puts it in the state for those that are away.
 func (c *archiveCommand) retire(ctx context.Context, out *output, place string) error {
 	config, members, err := c.survey(ctx)
 	if err != nil {
@@ -98,7 +100,7 @@ func (c *archiveCommand) retire(ctx context.Context, out *output, place string) 
 	if members, err = c.withFollowers(ctx, config, members); err != nil { // a learner would tell the others again
 		return err
 	}
-	forgot, failures := []string{}, error(nil)
+	forgot, failures, everyone := []string{}, error(nil), config
 	for _, m := range members {
 		if m.silent {
 			failures = errors.Join(failures, fmt.Errorf("%s: %s", m.Name, m.Error))
@@ -116,15 +118,28 @@ func (c *archiveCommand) retire(ctx context.Context, out *output, place string) 
 			forgot = append(forgot, m.Name)
 		}
 	}
+	var noted bool
+	if slices.ContainsFunc(members, func(m member) bool { return m.Status != nil && release.Outlets.At(m.Status.Level) }) {
+		noted, failures = noteRetirement(ctx, everyone, place)
+	}
 	switch {
 	case failures != nil:
 		return fmt.Errorf("some replicas may still remember %s, so repeat this once they answer:\n%w", place, failures)
-	case len(forgot) == 0:
+	case len(forgot) == 0 && !noted:
 		return fmt.Errorf("no replica remembers an archive at %s: `rulebook status --json` lists those that they do, under archives", place)
 	}
 	return out.result(map[string]any{"retired": place, "replicas": forgot}, func(w io.Writer) {
 		fmt.Fprintf(w, "Retired %s at %s. Its files are untouched.\n", place, counted(uint64(len(forgot)), "replica"))
 	})
+}
+
+func noteRetirement(ctx context.Context, config client.Config, place string) (noted bool, err error) {
+	cluster, err := client.New(config)
+	if err != nil {
+		return false, err
+	}
+	defer cluster.Close()
+	return cluster.NoteRetirement(ctx, place)
 }
 
 type verifyCommand struct {

@@ -104,6 +104,8 @@ func (m *Machine) obey(c *Command, d *draft) (err error) {
 		m.setCeiling(c.Ceiling)
 	case SetPatience:
 		m.setPatience(c.Patience)
+	case NoteOutlet:
+		m.noteOutlet(c)
 	case Sweep:
 		d.log, err = m.measuredSweep(c.Records)
 		d.logs = len(d.log) > 0

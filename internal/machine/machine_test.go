@@ -247,6 +247,7 @@ var everyKind = []Command{
 	{Kind: DropTable, Name: "record@1"},
 	{Kind: PauseTimers},
 	{Kind: ResumeTimers},
+	{Kind: NoteOutlet, By: "billing", Outlet: Outlet{Kind: Topic, Place: "charges", Note: "{}"}},
 }
 
 func TestCommandsRoundTrip(t *testing.T) {

@@ -34,6 +34,7 @@ type upgrades struct {
 	migration   *migration
 	schedule    *Schedule
 	revoked     revocations
+	outlets     outlets
 	relays      relays
 	limits      Limits
 	ceiling     Ceiling
@@ -76,7 +77,7 @@ func (u *upgrades) findStaged(h protocol.Hash) int {
 // publish makes u the machine's upgrades.
 func (m *Machine) publish(u upgrades) {
 	e := encoder(m.buf[:0])
-	e.sum(u.versionsSum.Plus(u.revoked.sum))
+	e.sum(u.versionsSum.Plus(u.revoked.sum).Plus(u.outlets.sum))
 	u.encodeWork(&e)
 	u.sum, m.buf = table.Hash(e, m.seed), e
 	u.catalog = &Catalog{

@@ -159,6 +159,12 @@ const (
 	BatchesHaveAnAllowance Behaviour = 5
 )
 
+// Level 5: archives and topics.
+const (
+	// Outlets keeps each archive's place, and a note of each Kafka topic, in the state. Before, each replica remembers the archives for itself.
+	Outlets Behaviour = 5
+)
+
 // Level 5: files of calls.
 const (
 	// Claims lets a ping tie an id to a number, as a file's key is tied to its calls. Before, it only asks for a position.

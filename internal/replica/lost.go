@@ -40,7 +40,7 @@ type LostCommand struct {
 // It reports false for a command that only reads, or is the replicas' own housekeeping.
 func (l *LostCommand) Describe(catalog *machine.Catalog, encoded []byte, receipt *machine.Receipt) bool {
 	var c machine.Command
-	if c.Parse(encoded) != nil || slices.Contains([]machine.Kind{machine.Ping, machine.Stage, machine.Ready, machine.Sweep, machine.Wake, machine.SetCeiling}, c.Kind) {
+	if c.Parse(encoded) != nil || slices.Contains([]machine.Kind{machine.Ping, machine.Stage, machine.Ready, machine.Sweep, machine.Wake, machine.SetCeiling, machine.NoteOutlet}, c.Kind) {
 		return false
 	}
 	l.Kind, l.Caller, l.Method, l.Sequence = c.Kind.String(), c.By, c.Method, c.Sequence

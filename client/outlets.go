@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.com/rulebook/api"
+)
+
+// From format level 5 on, the cluster remembers the archives and Kafka topics that it is copied to.
+// Below that, noting one is refused, and none is found.
+
+// NoteArchive says that a place holds an archive of this cluster.
+func (c *Client) NoteArchive(ctx context.Context, place, id string) error {
+	_, err := c.voters().outlet(ctx, api.OutletKind_OUTLET_KIND_ARCHIVE, place, &id)
+	return err
+}
+
+// NoteRetirement has every replica forget the archive in a place, and reports whether one was noted there.
+func (c *Client) NoteRetirement(ctx context.Context, place string) (noted bool, err error) {
+	reply, err := c.voters().outlet(ctx, api.OutletKind_OUTLET_KIND_RETIRED_ARCHIVE, place, new(""))
+	return reply.GetFound(), err
+}
+
+// FindArchive is linearizable.
+func (c *Client) FindArchive(ctx context.Context, place string) (found bool, err error) {
+	reply, err := c.outlet(ctx, api.OutletKind_OUTLET_KIND_ARCHIVE, place, nil)
+	return reply.GetFound(), err
+}
+
+// NoteTopic replaces what these credentials have noted of a topic.
+func (c *Client) NoteTopic(ctx context.Context, topic, note string) error {
+	_, err := c.voters().outlet(ctx, api.OutletKind_OUTLET_KIND_TOPIC, topic, &note)
+	return err
+}
+
+// FindTopic is linearizable. It gives another name's note if these credentials have made none.
+func (c *Client) FindTopic(ctx context.Context, topic string) (note string, found bool, err error) {
+	reply, err := c.outlet(ctx, api.OutletKind_OUTLET_KIND_TOPIC, topic, nil)
+	return reply.GetNote(), reply.GetFound(), err
+}
+
+func (c *Client) outlet(ctx context.Context, kind api.OutletKind, place string, note *string) (reply *api.OutletReply, err error) {
+	err = c.invoke(ctx, note != nil, func(ctx context.Context, rpc api.RulebookClient) (err error) {
+		reply, err = rpc.Outlet(ctx, &api.OutletRequest{Kind: kind, Place: strings.ToValidUTF8(place, "?"), Note: note})
+		if note == nil && status.Code(err) == codes.Unimplemented { // so it serves below level 5
+			return nil
+		}
+		return err
+	})
+	return reply, err
+}

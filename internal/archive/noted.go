@@ -1,0 +1,41 @@
+package archive
+
+import (
+	"context"
+	"slices"
+)
+
+// From format level 5 on, the cluster's state has each archive's place, so that it matters not which replicas answer.
+
+// isNoted asks whether the cluster has an archive in this archiver's place.
+func (a *archiver) isNoted(ctx context.Context, from source) (bool, error) {
+	if from.client == nil {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, mostPatience)
+	defer cancel()
+	noted, err := from.client.FindArchive(ctx, a.Store.String())
+	if err != nil {
+		a.sources.failed(from.Name, err)
+		return false, waitingFor("word on whether the cluster has an archive there, which replica %s did not give: %v", from.Name, err)
+	}
+	return noted, nil
+}
+
+// note tells the cluster of the archive, once that is open. If it fails, the next one will do.
+func (a *archiver) note(ctx context.Context) {
+	report := a.report()
+	best, _, _ := a.sources.serving()
+	if at := slices.IndexFunc(best, func(r source) bool { return r.votes() && r.client != nil }); at >= 0 && report.ID != "" {
+		ctx, cancel := context.WithTimeout(ctx, pingWithin)
+		defer cancel()
+		best[at].client.NoteArchive(ctx, report.Name, report.ID)
+	}
+}
+
+// keepNoted outlasts a raise of the level, and an override that loses the note. A note that the cluster has costs no command.
+func (a *archiver) keepNoted(ctx context.Context) {
+	for sleep(ctx, listEvery) == nil {
+		a.note(ctx)
+	}
+}

@@ -1,0 +1,124 @@
+package machine
+
+import (
+	"slices"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
+)
+
+// An outlet is a place outside the cluster to which its log or its feed is copied. One that has been lost whole
+// looks like a new one, so the state remembers each. The machine itself never reads them.
+
+const (
+	// MaxOutletBytes bounds the texts of one.
+	MaxOutletBytes = 4 << 10
+	// mostOutlets is how many of each kind one name may have. Its oldest gives way.
+	mostOutlets = 256
+)
+
+// An OutletKind says what is in a place.
+type OutletKind uint8
+
+// The kinds.
+const (
+	Archive        OutletKind = iota + 1
+	RetiredArchive            // which replaces every archive that was noted there
+	Topic                     // of Kafka
+)
+
+// An Outlet is one name's word on a place.
+type Outlet struct {
+	Kind        OutletKind
+	Place, Note string // an archive's note is its id
+	// The machine fills in these.
+	By   string
+	Time int64
+}
+
+// Outlets returns those in a place, oldest first. An archive goes with its archiver's name, if that is revoked.
+func (c *Catalog) Outlets(kind OutletKind, place string) (found []Outlet) {
+	for _, o := range c.upgrades.outlets.list {
+		if o.Kind == kind && o.Place == place && (kind != Archive || c.Revoked[o.By] == Revocation{}) {
+			found = append(found, o)
+		}
+	}
+	return found
+}
+
+// replaces leaves an archive with another id, since two machines may have folders of one name.
+func (o Outlet) replaces(other Outlet) bool {
+	if o.Kind == RetiredArchive {
+		return o.Place == other.Place && other.Kind != Topic
+	}
+	return o.Place == other.Place && o.Kind == other.Kind && o.By == other.By && (o.Kind == Topic || o.Note == other.Note)
+}
+
+// outlets are immutable, like the upgrades that hold them.
+type outlets struct {
+	list []Outlet  // oldest first
+	sum  table.Sum // kept apart, so that only a change of theirs hashes them
+}
+
+func newOutlets(list []Outlet) outlets {
+	all := outlets{list: list}
+	if len(list) > 0 {
+		var e encoder
+		all.encode(&e)
+		all.sum = table.Hash(e, 0)
+	}
+	return all
+}
+
+func (all outlets) encode(e *encoder) {
+	e.count(len(all.list))
+	for _, o := range all.list {
+		e.outlet(o)
+	}
+}
+
+func decodeOutlets(d *decoder) outlets {
+	var list []Outlet
+	for n := d.count(); n > 0 && !d.bad; n-- {
+		list = append(list, d.outlet())
+	}
+	return newOutlets(list)
+}
+
+func (e *encoder) outlet(o Outlet) {
+	*e = append(*e, byte(o.Kind))
+	e.string(o.Place)
+	e.string(o.Note)
+	e.string(o.By)
+	e.int64(o.Time)
+}
+
+func (d *decoder) outlet() Outlet {
+	return Outlet{OutletKind(d.byte()), d.string(), d.string(), d.string(), d.int64()}
+}
+
+// noteOutlet replies with one byte, which is 1 if it has replaced an archive.
+func (m *Machine) noteOutlet(c *Command) {
+	u, o := *m.upgrades, c.Outlet
+	o.By, o.Time = c.By, m.time
+	if !release.Outlets.At(u.level) {
+		m.refuse(protocol.WrongLevel, "archives and topics are noted only from format level %d on, and the cluster is at level %d", release.Outlets, u.level)
+		return
+	}
+	if o.Kind < Archive || o.Kind > Topic || len(o.Place)+len(o.Note) > MaxOutletBytes {
+		m.refuse(protocol.BadArguments, "an outlet needs a known kind, and takes at most %d bytes", MaxOutletBytes)
+		return
+	}
+	list, own, hadArchive := []Outlet{o}, 1, false
+	for _, other := range slices.Backward(u.outlets.list) {
+		if alike := other.Kind == o.Kind && other.By == o.By; o.replaces(other) {
+			hadArchive = hadArchive || other.Kind == Archive
+		} else if own += int(flag(alike)); !alike || own <= mostOutlets {
+			list = append(list, other)
+		}
+	}
+	slices.Reverse(list)
+	u.outlets, m.receipt.Reply = newOutlets(list), []byte{flag(hadArchive)}
+	m.publish(u)
+}

@@ -1,0 +1,75 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/replica"
+)
+
+var outletKinds = map[api.OutletKind]struct {
+	kind machine.OutletKind
+	need need
+}{
+	api.OutletKind_OUTLET_KIND_ARCHIVE:         {machine.Archive, needArchiver},
+	api.OutletKind_OUTLET_KIND_RETIRED_ARCHIVE: {machine.RetiredArchive, needOperator},
+	api.OutletKind_OUTLET_KIND_TOPIC:           {machine.Topic, needFeed},
+}
+
+func (s *service) Outlet(ctx context.Context, r *api.OutletRequest) (*api.OutletReply, error) {
+	reply, refusal := s.outlet(ctx, r)
+	return reply, grpcError(refusal)
+}
+
+func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.OutletReply, *api.Refusal) {
+	of, known := outletKinds[r.Kind]
+	if refusal := s.permit(connOf(ctx), of.need, api.Rulebook_Outlet_FullMethodName); refusal != nil {
+		return nil, refusal
+	}
+	o := machine.Outlet{Kind: of.kind, Place: r.Place, Note: r.GetNote(), By: connOf(ctx).member.Name}
+	if o.Kind != machine.Topic {
+		o.Place = replica.ArchivePlace(s.book.File().ID, clip(r.Place, archiveNameBytes))
+	}
+	catalog := s.backend.Catalog()
+	switch {
+	case !known || len(o.Place)+len(o.Note) > machine.MaxOutletBytes:
+		return nil, refuse(api.CodeBadRequest, "an outlet needs a known kind, and takes at most %d bytes", machine.MaxOutletBytes)
+	case r.Note == nil:
+		return s.findOutlet(ctx, o)
+	case catalog == nil:
+		return nil, &api.Refusal{Code: api.CodeJoining, Message: "the replica has no state yet: use another", Retryable: true}
+	case !release.Outlets.At(catalog.Level): // A voter of an earlier release would halt at the command.
+		return nil, refuse(protocol.WrongLevel, "that needs format level %d, and the cluster is at level %d", release.Outlets, catalog.Level)
+	}
+	same := func(held machine.Outlet) bool { return held.By == o.By && held.Note == o.Note }
+	if o.Kind != machine.RetiredArchive && slices.ContainsFunc(catalog.Outlets(o.Kind, o.Place), same) {
+		return &api.OutletReply{Found: true}, nil
+	}
+	if refusal := s.mayChange(); refusal != nil {
+		return nil, refusal
+	}
+	receipt, refusal := s.order(ctx, (&machine.Command{Kind: machine.NoteOutlet, By: o.By, Outlet: o}).Append(nil))
+	if refusal != nil {
+		return nil, refusal
+	}
+	return &api.OutletReply{Found: bytes.Equal(receipt.Reply, []byte{1})}, nil
+}
+
+func (s *service) findOutlet(ctx context.Context, o machine.Outlet) (*api.OutletReply, *api.Refusal) {
+	_, catalog, refusal := s.ping(ctx)
+	if refusal != nil {
+		return nil, refusal
+	}
+	reply := new(api.OutletReply)
+	for _, held := range catalog.Outlets(o.Kind, o.Place) {
+		if reply.Found, reply.Note = true, held.Note; held.By == o.By {
+			break
+		}
+	}
+	return reply, nil
+}
