@@ -14,6 +14,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/text"
 )
@@ -22,7 +23,7 @@ type callCommand struct {
 	Method    string        `arg:"" optional:"" help:"One of the methods that rulebook describe lists."`
 	Arguments string        `arg:"" optional:"" name:"json" default:"{}" help:"Its arguments as a JSON object, or - to read them from standard input."`
 	Key       givenKey      `placeholder:"KEY" help:"An idempotency key. While it is kept, a call with the same key gets the first answer, and does not run again."`
-	Lifetime  time.Duration `default:"24h" help:"How long the key is kept."`
+	Lifetime  time.Duration `default:"24h" help:"How long the key is kept, at least. A file of calls is always kept for thirty days."`
 	Batch     string        `placeholder:"FILE" help:"Run a file of calls, one on each line, in order and exactly once."`
 	Answers   string        `placeholder:"FILE" help:"With --batch, add each answer to this file, as a line of JSON."`
 	target
@@ -52,6 +53,8 @@ func (c *callCommand) Validate() error {
 		return errors.New("with --batch, the arguments are in the file")
 	case c.Lifetime <= 0:
 		return errors.New("--lifetime must be above zero")
+	case c.Batch != "" && c.Lifetime > time.Duration(kept.SequenceLife):
+		return errors.New("a file of calls is remembered for thirty days after its latest call, and --lifetime cannot make that longer")
 	}
 	return nil
 }

@@ -9,22 +9,6 @@ import (
 	"example.com/rulebook/internal/release"
 )
 
-// It matters only if every voter that ran the call has since loaded a snapshot.
-func TestASequencesAnswerOutlastsASnapshot(t *testing.T) {
-	if known.Bug(t, `the copy got out_of_sequence`) {
-		return
-	}
-	m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: variant(t, "whole")}, Options{RecallBytes: 1 << 20})
-	defer m.Close()
-	add := numbered(call(t, m, "add", `{"key": "a", "amount": 1}`), 1, 1)
-	apply(t, m, add)
-	loaded := restore(t, save(t, m.Snapshot()), m.options)
-	defer loaded.Close()
-	if r := toldOf(t, loaded, 0, add); r.Outcome != OK {
-		t.Errorf("the copy got %s", r.Reason)
-	}
-}
-
 func TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked(t *testing.T) {
 	if known.Bug(t, `of the shop's 200 calls, \d+ were refused`) {
 		return

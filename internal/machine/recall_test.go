@@ -47,7 +47,7 @@ func TestOnlyACopyFromItsSenderGetsASequencesAnswer(t *testing.T) {
 	if a, d := ask(add), ask(decline); !reflect.DeepEqual(a, added) || !reflect.DeepEqual(d, declined) {
 		t.Errorf("the copies got %+v and %+v, after %+v and %+v", a, d, added, declined)
 	}
-	m.recall.byUse.Front().Value.(*recollection).answers[0][9] ^= 1
+	m.recall.owners[0].byUse.Front().Value.(*recollection).answers[0][9] ^= 1
 	for name, c := range map[string]Command{"another call": numbered(add, 1, 2), "another name": stranger, "spoilt memory": add} {
 		if r := ask(c); r.Reason != protocol.OutOfSequence {
 			t.Errorf("%s got %+v", name, r)
@@ -96,9 +96,38 @@ func TestRecalledAnswersStayWithinTheirRoom(t *testing.T) {
 	}
 }
 
-// A snapshot holds how far a sequence has got, and not its answers. So a copy is refused, and the call has run once.
-func TestASequencesCallRunsOnceThoughASnapshotForgetsItsAnswer(t *testing.T) {
+func TestOneCallersSequencesPushOutNoOthersAnswers(t *testing.T) {
+	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{RecallBytes: 16 << 10})
+	defer m.Close()
+	add := call(t, m, "add", `{"key": "a", "amount": 1}`)
+	flood := add
+	add.By, flood.By = "shop", "mallory"
+	apply(t, m, numbered(add, 1, 1))
+	for id := range byte(200) {
+		apply(t, m, numbered(flood, id+1, 1))
+	}
+	if r := toldOf(t, m, 0, numbered(add, 1, 1)); r.Outcome != OK {
+		t.Errorf("the copy got %s", r.Reason)
+	}
+}
+
+func TestASequencesAnswerOutlastsASnapshot(t *testing.T) {
 	m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: variant(t, "whole")}, Options{RecallBytes: 1 << 20})
+	defer m.Close()
+	add := call(t, m, "add", `{"key": "a", "amount": 1}`)
+	first := []Receipt{toldOf(t, m, 0, numbered(add, 1, 1)), toldOf(t, m, 0, numbered(add, 1, 2))}
+	loaded := restore(t, save(t, m.Snapshot()), m.options)
+	defer loaded.Close()
+	for i, want := range first {
+		if got := toldOf(t, loaded, 0, numbered(add, 1, uint64(i+1))); got.Outcome != OK || got.Index != want.Index || !bytes.Equal(got.Reply, want.Reply) {
+			t.Errorf("the copy got %+v, and the call %+v", got, want)
+		}
+	}
+}
+
+// Below level 5, a snapshot holds how far a sequence has got, and not its answers. So a copy is refused, and the call has run once.
+func TestASequencesCallRunsOnceThoughASnapshotForgetsItsAnswer(t *testing.T) {
+	m := start(t, Genesis{Voters: 1, Level: 4, Module: variant(t, "whole")}, Options{RecallBytes: 1 << 20})
 	defer m.Close()
 	add := call(t, m, "add", `{"key": "a", "amount": 1}`)
 	apply(t, m, numbered(add, 1, 1))

@@ -169,6 +169,8 @@ const (
 const (
 	// Claims lets a ping tie an id to a number, as a file's key is tied to its calls. Before, it only asks for a position.
 	Claims Behaviour = 5
+	// AnswersOutlastSnapshots has a snapshot carry the latest answers of each sequence, outside its digest.
+	AnswersOutlastSnapshots Behaviour = 5
 )
 
 // Level 5: upgrades.

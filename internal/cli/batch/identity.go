@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"slices"
 	"strconv"
 	"time"
 
@@ -70,19 +71,58 @@ func (f *File) appendPlainly(dst []byte, e entry, rules *client.Description) []b
 	return takes.AppendPlainly(strconv.AppendQuoteToASCII(dst, name), args)
 }
 
+// idUnder is identify's result alone.
+func (f *File) idUnder(ctx context.Context, rules *client.Description) (client.ID, error) {
+	return f.identify(ctx, rules, func(entry, hash.Hash, hash.Hash) error { return nil })
+}
+
 // locate sets the run's id, and returns how far the file has got.
-func (r *Run) locate(ctx context.Context, rules *client.Description) (at client.Position, err error) {
-	if r.id, err = r.identify(ctx, rules, func(entry, hash.Hash, hash.Hash) error { return nil }); err != nil {
+func (r *Run) locate(ctx context.Context) (at client.Position, err error) {
+	if r.untyped, err = r.idUnder(ctx, nil); err != nil {
 		return at, err
 	}
-	if at, err = r.Cluster.Position(ctx, r.id); err != nil || at.Ran > 0 {
+	typed, err := r.idUnder(ctx, r.rules)
+	if err != nil {
 		return at, err
 	}
-	// Until the raise, release 1.3.0 may repeat the file, and it knows only that id.
-	if at, err = r.Cluster.Position(ctx, r.TextID); at.Ran > 0 || !release.Claims.At(at.Level) {
-		r.id = r.TextID
+	first, err := r.firstID(ctx, typed)
+	if err != nil {
+		return at, err
 	}
-	return at, err
+	for _, r.id = range slices.Compact([]client.ID{first, typed, r.untyped, r.TextID}) {
+		if at, err = r.Cluster.Position(ctx, r.id); err != nil || at.Ran > 0 {
+			return at, err
+		}
+	}
+	// Until the raise, release 1.3.0 may repeat the file, and it knows only the last of those.
+	if release.Claims.At(at.Level) {
+		r.id = first
+	}
+	return at, nil
+}
+
+// An id can depend on the rules, since only a type tells "07" from 7. Such a file claims the number of the version
+// that gave its id, so that it is known after an upgrade has changed or removed its methods.
+
+func (r *Run) versionClaim() client.ID { return claimID("version %x\n", r.untyped[:]) }
+
+func claimID(format string, args ...any) client.ID {
+	sum := sha256.Sum256(fmt.Appendf(nil, format, args...))
+	return client.ID(sum[:])
+}
+
+// firstID returns the file's id under the version that it has claimed, or else the given one.
+func (r *Run) firstID(ctx context.Context, typed client.ID) (client.ID, error) {
+	claimed, err := r.Cluster.Position(ctx, r.versionClaim())
+	if err != nil || claimed.Ran == 0 {
+		return typed, err
+	}
+	r.version = uint32(claimed.Ran - 1)
+	rules, _, err := r.Cluster.Describe(ctx, r.version)
+	if err != nil {
+		return typed, err
+	}
+	return r.idUnder(ctx, rules)
 }
 
 // refuseIfExtended fails if the file begins with all the calls of one that the cluster remembers under the same key, or under none.
@@ -113,8 +153,7 @@ func (r *Run) refuseIfExtended(ctx context.Context, rules *client.Description) e
 
 // claimKey ties the file's key to its calls, or fails if that is tied to others.
 func (r *Run) claimKey(ctx context.Context) error {
-	key := sha256.Sum256(fmt.Appendf(nil, "key %q\n", r.key))
-	ours, until, err := r.Cluster.Claim(ctx, client.ID(key[:]), binary.LittleEndian.Uint64(r.id[:]))
+	ours, until, err := r.Cluster.Claim(ctx, claimID("key %q\n", r.key), binary.LittleEndian.Uint64(r.id[:]))
 	if err == nil && !ours {
 		err = fmt.Errorf("the key %q belongs to a file with other calls until %s: %w", r.key, until.Format(time.DateOnly), ErrAmbiguous)
 	}
@@ -128,12 +167,15 @@ func (r *Run) admit(ctx context.Context, at client.Position, rules *client.Descr
 			return err
 		}
 	}
-	if r.key == "" || r.Calls == 0 {
+	var err error
+	if r.key != "" && r.Calls > 0 {
+		err = r.claimKey(ctx)
+	}
+	if err == nil && r.id != r.untyped && r.id != r.TextID {
+		_, _, err = r.Cluster.Claim(ctx, r.versionClaim(), uint64(r.version)+1) // since a claim is at least 2
+	}
+	if at.Ran > 0 { // It goes on in any case. It has prolonged its claims, or made one if it began before the raise.
 		return nil
 	}
-	// One that has begun goes on in any case. It prolongs its claim, or makes one if it began before the raise.
-	if err := r.claimKey(ctx); at.Ran == 0 {
-		return err
-	}
-	return nil
+	return err
 }

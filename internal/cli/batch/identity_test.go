@@ -115,3 +115,20 @@ func TestAKeyIsRefusedForOtherCalls(t *testing.T) {
 	b.want("add", "march", one+ten, nil, 11)
 	b.want("add", "april", ten+one, nil, 22)
 }
+
+// The first file's id depends on the method's types, and the second's does not.
+func TestAFileIsKnownAfterItsMethodIsRemoved(t *testing.T) {
+	b := newBank(t)
+	files := []string{`{"amount":"0"}`, `{"amount":1}`}
+	for _, upgrade := range []bool{true, false} {
+		for _, text := range files {
+			if at, err := b.runOf("old", text, text).Finish(t.Context()); err != nil || at.Ran != 1 {
+				t.Fatalf("%s has run through call %d: %v", text, at.Ran, err)
+			}
+		}
+		if upgrade {
+			_, err := b.cluster.Upgrade(t.Context(), servertest.Module(t, "v2"), client.UpgradeOptions{}, nil)
+			b.must(err)
+		}
+	}
+}

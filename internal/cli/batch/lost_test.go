@@ -70,8 +70,8 @@ func TestAFileGetsEveryAnswerThoughItsConnectionBreaks(t *testing.T) {
 func idIn(t *testing.T, cluster *client.Client, file *File) client.ID {
 	run := Run{File: file, Cluster: cluster}
 	rules, _, err := cluster.Describe(t.Context(), 0)
-	if err == nil {
-		_, err = run.locate(t.Context(), rules)
+	if run.rules = rules; err == nil {
+		_, err = run.locate(t.Context())
 	}
 	if err != nil {
 		t.Fatal(err)
