@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.com/rulebook/internal/proof/known"
-	"example.com/rulebook/internal/release"
 )
 
 func TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked(t *testing.T) {

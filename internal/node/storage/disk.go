@@ -162,6 +162,9 @@ func (d *Disk) load(root folder, id Identity, log *slog.Logger, tableSize int) (
 	}
 	root.remove(probeName)
 	root.makeRoom(0) // less may do
+	if err := finishAbandoning(root); err != nil {
+		return err
+	}
 	if d.shelf, err = openShelf(root, log); err != nil {
 		return err
 	}

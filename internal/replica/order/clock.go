@@ -153,7 +153,7 @@ func (c *Clock) Set(roster *members.Roster) {
 	}
 	heard := boundsOf(walls, roster.Majority())
 	c.prove(heard, now)
-	known := fallIn(c.AgreedAt(now), reckonings)
+	known := fallIn(c.AgreedAt(now), reckonings, roster.Majority())
 	if known == 0 {
 		// Earlier boots' reckonings have missed every correction since. So they are no better than clocks, and a majority must agree.
 		known, _ = correct(0, inherited, roster.Majority())
@@ -167,10 +167,10 @@ func (c *Clock) Set(roster *members.Roster) {
 	}
 }
 
-// fallIn returns a voter's own reckoning, unless it has none or the median is far from it.
-// So one that restarts gets the time from those that stayed up. It ignores a small
+// fallIn returns a voter's own reckoning, unless it has none, or is far from the latest that a majority has reached, or all if they are fewer.
+// So one that restarts gets the time from those that stayed up, and timers that ran fast in a cut move nothing. It ignores a small
 // difference, or the voters would pass the network's delay round and round.
-func fallIn(own int64, others []int64) int64 {
+func fallIn(own int64, others []int64, majority int) int64 {
 	if own != 0 {
 		others = append(others, own)
 	}
@@ -178,8 +178,8 @@ func fallIn(own int64, others []int64) int64 {
 		return 0
 	}
 	slices.Sort(others)
-	if median := others[(len(others)-1)/2]; max(median-own, own-median) > closeBy {
-		return median
+	if reached := others[max(len(others)-majority, 0)]; max(reached-own, own-reached) > closeBy {
+		return reached
 	}
 	return own
 }

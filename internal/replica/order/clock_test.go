@@ -51,6 +51,25 @@ func TestOnlyAMajorityOfClocksMakesTheTimeJump(t *testing.T) {
 	}
 }
 
+// Three voters of seven gained five minutes while they were cut off. They return to the only other that is up.
+func TestFastTimersThatReturnFromACutMoveNoTime(t *testing.T) {
+	const now, fast = int64(1000 * time.Hour), int64(1000*time.Hour + 5*time.Minute)
+	for own, others := range map[int64][]int64{now: {fast, fast, fast}, fast: {now, fast, fast}} {
+		if got, _ := correct(fallIn(own, others, 4), []int64{now, fast, fast, fast}, 4); got != now {
+			t.Errorf("the time is %v ahead", time.Duration(got-now))
+		}
+	}
+}
+
+func TestASlowTimerThatReturnsToAMajorityMovesNoTime(t *testing.T) {
+	const now, slow = int64(1000 * time.Hour), int64(999 * time.Hour)
+	for own, others := range map[int64][]int64{now: {now, now, now, slow}, slow: {now, now, now, now}} {
+		if got, _ := correct(fallIn(own, others, 4), []int64{now, now, now, slow, slow}, 4); got != now {
+			t.Errorf("the time is %v behind", time.Duration(now-got))
+		}
+	}
+}
+
 // FuzzClocks has up to three of seven voters report any numbers at all, as their clocks and as their reckonings.
 // While the other four are heard, the time stays among theirs. With fewer, a voter that knows
 // nothing yet takes a time only if it is within a minute of a right clock.
@@ -70,7 +89,7 @@ func FuzzClocks(f *testing.F) {
 		for lie := range slices.Chunk(lies[:min(len(lies)/16, 3)*16], 16) {
 			walls, reckonings = append(walls, int64(binary.BigEndian.Uint64(lie))), append(reckonings, int64(binary.BigEndian.Uint64(lie[8:])))
 		}
-		known := max(fallIn(own, reckonings), 0)
+		known := max(fallIn(own, reckonings, 4), 0)
 		got, ok := correct(known, walls, 4)
 		switch {
 		case enough && (!ok || got < first || got > last):

@@ -23,14 +23,3 @@ func TestOneClockThatFallsBehindDragsTheTimeBySoMuchAtMost(t *testing.T) {
 		}
 	}
 }
-
-// Three voters of seven gained five minutes while they were cut off. They return to the only other that is up.
-func TestFastTimersThatReturnFromACutMoveNoTime(t *testing.T) {
-	if known.Bug(t, `the time is \S+ ahead`) {
-		return
-	}
-	const now, fast = int64(1000 * time.Hour), int64(1000*time.Hour + 5*time.Minute)
-	if got, _ := correct(fallIn(now, []int64{fast, fast, fast}), []int64{now, fast, fast, fast}, 4); got > now+int64(time.Second) {
-		t.Errorf("the time is %v ahead", time.Duration(got-now))
-	}
-}
