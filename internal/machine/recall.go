@@ -128,7 +128,8 @@ func (m *Machine) recollections() (copies []recollection) {
 }
 
 func (q *recollection) encode() []byte {
-	e := encoder(slices.Clone(q.id[:]))
+	var e encoder
+	e.id(q.id)
 	e.uint64(q.last - uint64(len(q.answers)))
 	for _, answer := range q.answers {
 		e = appendBlock(e, answer)
