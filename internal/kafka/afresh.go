@@ -21,14 +21,15 @@ type Notes interface {
 
 // A note is what must outlast a topic's cursors.
 type note struct {
-	From  uint64 `json:"from"`
-	Split bool   `json:"split,omitempty"`
-	Lifts []lift `json:"lifts,omitempty"`
+	From   uint64 `json:"from"`
+	Split  bool   `json:"split,omitempty"`
+	Lifts  []lift `json:"lifts,omitempty"`
+	Spread int    `json:"spread"`
 }
 
 // keepNote tells the cluster of the topic, unless it has just tried to say the same. Writes go on whether or not that works.
 func (a *attempt) keepNote(ctx context.Context) {
-	text, _ := json.Marshal(note{a.at.From, a.at.Split, a.at.Lifts}) // plain data cannot fail
+	text, _ := json.Marshal(note{a.at.From, a.at.Split, a.at.Lifts, a.spread}) // plain data cannot fail
 	if a.Notes == nil || a.began.History == "" || string(text) == a.noted {
 		return
 	}
@@ -55,13 +56,13 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 	if err != nil || a.Notes == nil {
 		return t, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, askWithin/3)
+	ctx, cancel := context.WithTimeout(ctx, askWithin/6)
 	defer cancel()
 	switch text, found, err := a.Notes.FindTopic(ctx, a.Topic); {
 	case found:
 		t.note = new(note)
 		json.Unmarshal([]byte(text), t.note) // One that cannot be read still shows that there was a topic.
-	case err == nil || a.Reset:
+	case err == nil || a.Reset || !a.Query.FromNow: // An operator may have to export from a cluster that has no majority.
 	case retryable(err) || ctx.Err() != nil:
 		a.wait("no replica says whether the topic is new", err.Error())
 		return t, errBeginAgain
@@ -73,15 +74,14 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 
 // beginAfresh refuses a place that may skip writes, in a topic that may only have lost its cursor.
 func (a *attempt) beginAfresh(t traces) error {
-	if t == (traces{}) {
-		a.at.Split = true
-		return nil
-	}
-	if a.at.Reset = newResetName(); t.note != nil { // Consumers may have been told to drop the records that have no name.
+	if a.at.Split = !t.hadRecords; t.note != nil {
 		a.at.Split, a.at.Lifts = t.note.Split, t.note.Lifts
 	}
+	if t.note != nil && t.hadRecords {
+		a.keepSpread(t.note.Spread)
+	}
 	switch {
-	case a.Reset:
+	case a.Reset || t == traces{}:
 	case t.hadRecords && a.Query.FromNow:
 		return fmt.Errorf("topic %s has had records, but %s has no cursor, so beginning now may skip writes. "+
 			"Give --after the index that its consumers have reached, or add --reset for one run", a.Topic, a.cursorTopic())

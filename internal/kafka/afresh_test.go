@@ -41,6 +41,20 @@ func TestALossOfBothTopicsIsNotTakenForAFirstRun(t *testing.T) {
 	}
 }
 
+func TestAConsumerTakesWhatFollowsTheLossOfAResetsCursor(t *testing.T) {
+	b := newRig(t)
+	var consumer billing
+	must(t, b.runThrough(3, ledger("old")))
+	consumer.readAll(b)
+	consumer.reverseAfter(1)
+	must(t, b.runThrough(2, ledger("new"), resetTo(1)))
+	must(t, b.broker.DeleteTopic("charges.cursor"))
+	must(t, b.runThrough(3, ledger("new"), func(e *Exporter) { e.Query.After = 2 }))
+	if consumer.readAll(b); consumer.String() != "old:1 new:2 new:3" {
+		t.Errorf("it has booked %v", &consumer)
+	}
+}
+
 // Release 1.3.0 has sent line 9 whole, and was killed before it had saved a cursor for that.
 func TestALineThatWentWholeIsNotSentAgainInParts(t *testing.T) {
 	b := newRig(t)

@@ -37,7 +37,7 @@ type cursor struct {
 
 // A form is what a topic's past means for its next records.
 type form struct {
-	Reset string `json:"reset,omitempty"` // the name of the latest, if there has been one
+	Reset string `json:"reset,omitempty"` // see resetHeader
 	// Split says that each key's steps have a record of their own. A topic that has had whole lines
 	// must go on so, since consumers would not know the parts of one for repeats.
 	Split bool   `json:"split,omitempty"`
@@ -140,10 +140,7 @@ func (a *attempt) findPlace(ctx context.Context) error {
 	if err := a.mayFollow(saved); err != nil {
 		return err
 	}
-	if 0 < saved.spread && saved.spread < a.spread {
-		a.Log.Warn("the topic has gained partitions, which get no keys: to use them, export to a new topic", "used", saved.spread, "partitions", a.spread)
-		a.spread = saved.spread
-	}
+	a.keepSpread(saved.spread)
 	if a.Reset {
 		return a.reset(ctx, saved)
 	}
@@ -151,6 +148,13 @@ func (a *attempt) findPlace(ctx context.Context) error {
 	saved.Flags = a.flags()
 	a.at, a.began = saved, saved
 	return nil
+}
+
+func (a *attempt) keepSpread(earlier int) {
+	if 0 < earlier && earlier < a.spread {
+		a.Log.Warn("the topic has gained partitions, which get no keys: to use them, export to a new topic", "used", earlier, "partitions", a.spread)
+		a.spread = earlier
+	}
 }
 
 // A span is the offsets that a partition holds.

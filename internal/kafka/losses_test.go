@@ -82,6 +82,29 @@ func TestTopicsThatAreLostWholeAreMadeAndFilledAgain(t *testing.T) {
 	b.wantWrites(10)
 }
 
+func TestALostTopicIsFilledAgainWhateverItsPartitions(t *testing.T) {
+	for name, want := range map[string]int{"the exporter makes it": 4, "another makes it smaller": 2} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			b.accounts = 20
+			if want < 4 {
+				must(t, b.broker.CreateTopic("charges", int32(want), nil))
+			}
+			empty := b.copyDisk()
+			b.broker.DeleteTopic("charges")
+			must(t, b.broker.CreateTopic("charges", 4, nil))
+			b.start(b.exporter())
+			b.deliver(20)
+			b.broker.Close()
+			b.boot(empty)
+			b.awaitLine(sentAgain)
+			if b.wantWrites(20); len(b.broker.PartitionInfos("charges")) != want {
+				t.Errorf("the topic has not got %d partitions", want)
+			}
+		})
+	}
+}
+
 // setBackWrites leaves the broker with the first writes alone, and with all its cursors.
 func (b *rig) setBackWrites(keep int) {
 	records := b.records(keep)

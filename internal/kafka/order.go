@@ -125,7 +125,9 @@ func (a *attempt) searchAfter(ctx context.Context, saved cursor, after uint64) (
 		records, err = a.fetch(ctx, a.Topic, probes)
 		for partition, r := range records {
 			s, met := left[partition], parseRank(header(r, "order"))
-			if end, _ := saved.endOf(header(r, resetHeader)); min(met.Index, end) > after {
+			if end, joined := saved.endOf(header(r, resetHeader)); !joined {
+				edges[partition], s.start = edge{next: edges[partition].next}, probes[partition]+1
+			} else if min(met.Index, end) > after {
 				edges[partition], s.end = edge{edges[partition].before, r}, probes[partition]
 			} else {
 				edges[partition], s.start = edge{header(r, "order"), edges[partition].next}, probes[partition]+1

@@ -10,7 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// resetHeader is on every record that follows a --reset. Histories are renamed, returned to and sent again after a salvage,
+// resetHeader names the latest --reset, or the latest start without a cursor. Histories are renamed, returned to and sent again after a salvage,
 // so only this tells a record that a consumer has reversed from one that has come since with the same id.
 const resetHeader = "reset"
 

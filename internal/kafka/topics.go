@@ -81,7 +81,11 @@ func (a *attempt) createTopics(ctx context.Context) error {
 		}
 		return nil
 	}
-	return cmp.Or(create(a.Topic, usual, "delete"), create(a.cursorTopic(), 1, "compact"))
+	partitions := int32(usual)
+	if a.prepared {
+		partitions = int32(a.spread)
+	}
+	return cmp.Or(create(a.Topic, partitions, "delete"), create(a.cursorTopic(), 1, "compact"))
 }
 
 // inspect refuses topics that are sure to lose writes, and warns of settings that make a loss likely.
@@ -96,7 +100,7 @@ func (a *attempt) inspect(ctx context.Context) error {
 		return fmt.Errorf("topic %s has %d partitions, and must have one, with cleanup.policy=compact", a.cursorTopic(), n)
 	}
 	partitions := topics[a.Topic].Partitions
-	if !a.prepared {
+	if !a.prepared || 0 < len(partitions) && len(partitions) < a.spread { // Only a topic that was lost whole can have shrunk.
 		a.spread = max(len(partitions), 1)
 	}
 	writes, err := a.settings(ctx, a.Topic)

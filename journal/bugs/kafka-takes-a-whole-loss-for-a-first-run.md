@@ -6,7 +6,7 @@
 
 **Cause.** All that it knew of a topic was in Kafka.
 
-**Fix.** From level 5 the state has [a note of each topic](../outlets.md). With that and no cursor, a place that may skip writes is refused, since an operator may also have deleted the topics on purpose. What is sent again has a new reset's name, or consumers that had been through an override would drop it.
+**Fix.** From level 5 the state has [a note of each topic](../outlets.md). With that and no cursor, a place that may skip writes is refused, since an operator may also have deleted the topics on purpose. Only `--after now` waits for that answer, since an operator may have to export from a cluster that has no majority.
 
 **Test.** `TestALossOfBothTopicsIsNotTakenForAFirstRun` and `kafka-loses-both-topics.txtar`.
 
