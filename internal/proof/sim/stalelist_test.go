@@ -26,3 +26,15 @@ func TestAMajorityOfAStaleListMovesNoTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoterThatSleptThroughAGrowthMovesNoTime(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, []string{
+		"pay 3", "wait 1s", "part r1", "freeze r1",
+		"admit via r2", `until r4 say "serving"`, "promote r4 via r2", "wait 3s",
+		"admit via r2", `until r5 say "serving"`, "promote r5 via r2", "wait 3s",
+		"wait 1s", "stop r2 r3 r4 r5", "skew r1 r3 +60 minute",
+		"thaw r1", "heal", "start r3", "wait 3s", "start r2 r4", "wait 3s", "send via r2", "wait 2s",
+		"start r5", `until r2 r4 r5 say "serving"`, "pay 3", "on-time r2 r4 r5",
+	}, func(*story) {})
+}

@@ -42,6 +42,8 @@ type Clock struct {
 	inherited int64         // that time by an earlier boot's reckoning, or 0
 	among     consensus.Set // see Among
 	confirmed bool
+	steady    int64 // the least of agreed since it was confirmed
+	jumpedTo  int64 // when that last lapsed
 }
 
 // NewClock takes the time by the reckoning of an earlier boot, if the machine has stayed up since, or else 0.
@@ -119,7 +121,23 @@ func (c *Clock) Alarm() string {
 func (c *Clock) Among() consensus.Set { return c.among }
 
 // Confirm notes that the replica serves, and so counts the cluster's true voters.
-func (c *Clock) Confirm() { c.among, c.confirmed = 0, true }
+// One that has been paused may think so for a moment. So a jump is confirmed only once the cluster has logged that time.
+func (c *Clock) Confirm() {
+	if !c.confirmed && c.floor.Load() >= c.jumpedTo-closeBy {
+		c.among, c.confirmed, c.steady = 0, true, c.agreed.Load()
+	}
+}
+
+// reckon sets the time. If that jumps ahead, the voters may have changed without this one's knowledge.
+// So it again holds only among those that it counts, and the time before the jump is kept as if from an earlier boot.
+func (c *Clock) reckon(t int64, now time.Duration, counted consensus.Set) {
+	agreed := t - int64(now)
+	c.agreed.Store(agreed)
+	if c.steady = min(cmp.Or(c.steady, agreed), agreed); c.confirmed && agreed > c.steady+closeBy {
+		c.among, c.confirmed, c.inherited, c.jumpedTo = counted, false, c.steady, t
+	}
+	c.jumpedTo = min(c.jumpedTo, t)
+}
 
 // Set corrects the reckoning by what the voters have reported.
 func (c *Clock) Set(roster *members.Roster) {
@@ -163,7 +181,7 @@ func (c *Clock) Set(roster *members.Roster) {
 		known = max(known, floor)
 	}
 	if t, ok := correct(known, walls, roster.Majority()); ok {
-		c.agreed.Store(t - int64(now))
+		c.reckon(t, now, roster.Counted())
 	}
 }
 
