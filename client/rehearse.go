@@ -292,7 +292,7 @@ func (g *rehearsalGroup) perform() {
 
 func (g *rehearsalGroup) judge(accounts []*Plan) *Plan {
 	p := plan.Judge(accounts)
-	p.Guard(plan.Safeguards{KeepIfRoom: g.options.KeepIfRoom, Scheduled: g.direction.Scheduled, Discard: g.options.Discard})
+	p.Guard(plan.Safeguards{KeepIfRoom: g.options.KeepIfRoom, Discard: g.options.Discard})
 	for _, why := range g.dropped {
 		p.Warn("the rehearsal went on without " + why)
 	}

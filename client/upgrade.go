@@ -40,7 +40,7 @@ type UpgradeOptions struct {
 	// KeepOld keeps each row as it was before its conversion, so that a later one can mend a wrong rewrite. It is off because that about
 	// doubles the state, until the rows are dropped. Set it whenever there is room. See journal/steps-from-outside.md.
 	KeepOld bool
-	// KeepIfRoom has Rehearse set its plan's KeepOld if the rewrite may replace a value, and the old rows fit with ease. If they do not, it blocks
+	// KeepIfRoom has Rehearse set its plan's KeepOld if the old rows fit with ease. If they do not, it blocks
 	// at each field whose values change, unless Discard names it. It is off because the caller must then pass that on to Upgrade. Set it if you do. See journal/keeping-old-rows-by-default.md.
 	KeepIfRoom bool
 	// Discard names the fields whose values a rewrite may destroy for good. Rehearse blocks one that would destroy any other.

@@ -7,12 +7,12 @@
 | Only block at an emptied field | It misses a field that is garbled, such as a name cut short. A rehearsal cannot tell that from a change of unit, which Lanterna's v3 makes in three fields |
 | Always have every changed field named | Every sound change of unit would stop a script |
 | Always keep the old rows | Adding a field would double the state, a key of over 32 KiB would be stuck, and a cluster at half of its quota could not upgrade |
-| **Keep them if values may be replaced and there is ample room. Otherwise block at what is changed, emptied or removed** | Chosen. Scripts go on working, and the default cannot fill anything |
+| **Keep them if there is ample room. Otherwise block at what is changed, emptied or removed** | Chosen. Scripts go on working, and the default cannot fill anything |
 
 *Ample* means that with the old rows, the records would take at most half of their quota, of the disks' ceiling and of what fits each rehearsing voter's memory, and no sampled key has over 64 KiB of old rows already.
 Each replica works that out from the one rehearsal, by counting every stored byte as kept. A second rehearsal would be exact, but takes 15 s at 5 million accounts.
 
-Values *may be replaced* if a field changes or goes in the sample, if the sample is partial, or if the upgrade is scheduled and so meets later records.
+At first they were kept only if the rehearsal saw a value replaced, or was partial. But [records change after every rehearsal](bugs/scheduled-rewrite-removes-a-field-unnamed.md).
 
 **What failed.** At first a garbled field did not block where there was no room, so that loss stayed. And kept rows counted towards a key's 64 KiB, which a rehearsal tried to allow for by looking at the largest key.
 That guess fails for any key that grows later: [writes failed, and scheduled rewrites left records stuck](bugs/old-rows-take-a-keys-room.md).

@@ -7,26 +7,24 @@ import (
 
 // Safeguards are what an operator has said about the values that a rewrite replaces.
 type Safeguards struct {
-	// KeepIfRoom says that the operator has not chosen whether to keep the old rows. It turns on the plan's KeepOld if the rewrite may
-	// replace a value, and they fit with ease. A value that is changed and not kept then counts as lost, since it may be garbled.
+	// KeepIfRoom says that the operator has not chosen whether to keep the old rows. It turns on the plan's KeepOld if they
+	// fit with ease. A value that is changed and not kept then counts as lost, since it may be garbled.
 	KeepIfRoom bool
-	// Scheduled says that the rewrite will meet later records than the rehearsal did.
-	Scheduled bool
 	// Discard names the fields whose values may go for good.
 	Discard []string
 }
 
 // Guard completes the judgement of a rewrite. Each value that it empties or removes must be kept, or its field named, or else the plan is blocked.
+// Every rewrite meets later records than its rehearsal did, which may have a value in any field.
 func (p *Plan) Guard(s Safeguards) {
 	r := &p.Records
-	if s.KeepIfRoom && r.RoomToKeep && !p.keeps() && (s.Scheduled || r.mayReplaceValues()) {
+	if s.KeepIfRoom && r.RoomToKeep && !p.keeps() {
 		p.KeepOld, p.KeptByDefault = true, true
 	}
-	unseen := s.Scheduled || r.Sampled < r.Total || r.Uncounted > 0 // such records may have a value in any field
 	var lost []string
 	var keepable bool
 	for _, f := range r.Fields {
-		loses := f.LosesValues() || f.Kind == Removed && unseen || s.KeepIfRoom && f.Alters() && !slices.Contains(r.OnlyFilled, f.Name)
+		loses := f.Emptied > 0 || f.Kind == Removed || s.KeepIfRoom && f.Alters() && !slices.Contains(r.OnlyFilled, f.Name)
 		if loses && !(p.keeps() && r.converts(f.Name)) && !slices.Contains(s.Discard, f.Name) {
 			lost, keepable = append(lost, f.Name), keepable || r.converts(f.Name)
 		}
@@ -45,16 +43,8 @@ func (p *Plan) Guard(s Safeguards) {
 // keeps also holds for the repair of a migration that keeps the old rows, if it keeps them all.
 func (p *Plan) keeps() bool { return p.KeepOld || p.Records.KeptBytes > 0 && !p.Records.MayShed }
 
-// LosesValues reports whether some record has a value there before the conversion, and none after.
-func (f *Field) LosesValues() bool { return f.Emptied > 0 || f.Kind == Removed && f.Changed > 0 }
-
 // Alters reports whether the conversion changes a field that the old layout has.
 func (f *Field) Alters() bool { return f.Kind != Added && f.Changed > 0 }
-
-// mayReplaceValues is false only if every record was tried, and kept all that it had.
-func (r *Records) mayReplaceValues() bool {
-	return r.Sampled < r.Total || r.Uncounted > 0 || r.MoreFields > 0 || slices.ContainsFunc(r.Fields, func(f Field) bool { return f.Alters() })
-}
 
 // converts reports whether a field is in a table whose layout changes. A conversion can write the others too, but their rows are not kept.
 func (r *Records) converts(field string) bool {

@@ -22,8 +22,8 @@ func TestARewriteKeepsWhatItDestroysOrHasItNamed(t *testing.T) {
 		"garbled, and not to keep": {garbled, false, Safeguards{}, "final"},
 		"garbled in another table": {Field{Name: "wallet/saved", Kind: Kept, Changed: 1}, true, usual, "kept field_lost"},
 		"filled, with no room":     {Field{Name: "blank", Kind: Kept, Changed: 1}, false, usual, "final"},
-		"only added":               {added, true, usual, "final"},
-		"only added, but later":    {added, true, Safeguards{KeepIfRoom: true, Scheduled: true}, "kept"},
+		"only added":               {added, true, usual, "kept"},
+		"only added, with no room": {added, false, usual, "final"},
 		"emptied, with no room":    {emptied("used"), false, usual, "final field_lost"},
 		"removed, with no room":    {removed, false, usual, "final field_lost"},
 		"emptied, and not to keep": {emptied("used"), true, Safeguards{}, "final field_lost"},
@@ -56,18 +56,17 @@ func TestARepairThatMayShedOldRowsMustNameWhatItEmpties(t *testing.T) {
 	}
 }
 
-func TestARemovedFieldMustBeNamedIfSomeRecordsWereNotSeen(t *testing.T) {
+// The field may get its first value after the rehearsal.
+func TestARemovedFieldMustBeKeptOrNamedThoughItHasNoValueYet(t *testing.T) {
 	for name, c := range map[string]struct {
 		records Records
 		said    Safeguards
 		blocked bool
 	}{
-		"all seen":            {},
-		"scheduled":           {said: Safeguards{Scheduled: true}, blocked: true},
-		"a sample":            {records: Records{Sampled: 1, Total: 2}, blocked: true},
-		"some not compared":   {records: Records{Uncounted: 1}, blocked: true},
-		"scheduled and named": {said: Safeguards{Scheduled: true, Discard: []string{"bonus"}}},
-		"scheduled and kept":  {records: Records{RoomToKeep: true}, said: Safeguards{Scheduled: true, KeepIfRoom: true}},
+		"all seen": {blocked: true},
+		"a sample": {records: Records{Sampled: 1, Total: 2}, blocked: true},
+		"named":    {said: Safeguards{Discard: []string{"bonus"}}},
+		"kept":     {records: Records{RoomToKeep: true}, said: Safeguards{KeepIfRoom: true}},
 	} {
 		p := Plan{Records: c.records}
 		p.Records.Fields = []Field{{Name: "bonus", Kind: Removed}}
