@@ -26,6 +26,9 @@ func (p *Plan) judgeCalls() {
 		}
 		p.warn("the replay reached its limit after %s of %s%s", words.Count(c.Replayed), words.Counted(c.Remembered, "call"), before)
 	}
+	if len(c.Uncalled) > 0 {
+		p.warn("none of the recent calls used %s, so the next rules' code for that was not tried", strings.Join(c.Uncalled, ", "))
+	}
 	for _, m := range c.Methods {
 		if m.broken() {
 			p.block(MethodBroken, "of %s of %s, %s would newly be declined, and %s would newly fail%s",

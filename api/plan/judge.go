@@ -21,8 +21,7 @@ const (
 
 // Judge makes one plan out of several replicas' accounts of the same rehearsal.
 func Judge(accounts []*Plan) *Plan {
-	fullest := slices.IndexFunc(accounts, func(a *Plan) bool { return a.Commands.Writes != nil })
-	p := *accounts[max(fullest, 0)]
+	p := *slices.MaxFunc(accounts, func(a, b *Plan) int { return a.detail() - b.detail() })
 	p.Replicas, p.Blocks, p.Warnings = nil, []Block{}, []string{}
 	for _, a := range accounts {
 		p.Replicas = append(p.Replicas, a.Replicas...)
@@ -50,6 +49,17 @@ func Judge(accounts []*Plan) *Plan {
 	p.judgeVersions()
 	p.Outcome = p.outcome()
 	return &p
+}
+
+// detail ranks an account by how much its release reports.
+func (p *Plan) detail() int {
+	switch {
+	case p.Commands.Writes == nil:
+		return 0
+	case !p.NamesUntried:
+		return 1
+	}
+	return 2
 }
 
 func (p *Plan) outcome() Outcome {

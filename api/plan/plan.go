@@ -32,6 +32,9 @@ type Plan struct {
 	// Voids is the scheduled upgrade that could no longer happen, since it is to replace the active version.
 	Voids *Schedule `json:"voids,omitempty"`
 
+	// NamesUntried says that the plan lists all that was not tried, as release 1.3.0 does not.
+	NamesUntried bool `json:"names_untried,omitempty"`
+
 	// Index and Time are those of the state that was rehearsed on.
 	Index uint64    `json:"index"`
 	Time  time.Time `json:"time"`
@@ -109,6 +112,8 @@ type Records struct {
 	Quota            Quota   `json:"quota,omitzero"` // if they are converted
 	// KeptBytes is the part of Quota.After that the old rows take, if they are kept.
 	KeptBytes int64 `json:"kept_bytes,omitempty"`
+	// EarlierTimers counts, in a repair, the records with timers that come before their conversion.
+	EarlierTimers uint64 `json:"earlier_timers,omitempty"`
 	// MayShed says that a repair meets entries which are too large to keep their old rows.
 	MayShed bool `json:"may_shed,omitempty"`
 	// RoomToKeep says that the old rows could be kept, and would leave half of every limit free.
@@ -195,6 +200,8 @@ type Commands struct {
 	Swamped bool `json:"swamped,omitempty"`
 	// Unreached are the methods that only the calls beyond the replay's limit name.
 	Unreached []string `json:"unreached,omitempty"`
+	// Uncalled are the methods of another module that no remembered call names. Release 1.3.0 does not list them.
+	Uncalled []string `json:"uncalled,omitempty"`
 
 	PerSecond float64 `json:"per_second"` // the present traffic
 	Old       Cost    `json:"old_cost"`

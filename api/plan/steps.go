@@ -28,6 +28,10 @@ type Timers struct {
 	Steps      []Step `json:"steps"`
 	// Untried are the next rules' timers that some sampled key has set, and that never ran.
 	Untried []string `json:"untried,omitempty"`
+	// Unset are the timers of another module that no sampled key has.
+	Unset []string `json:"unset,omitempty"`
+	// LeftOut says that other keys have timers too, or may have.
+	LeftOut bool `json:"left_out,omitempty"`
 	// Differ of the keys end with other rows or timers.
 	Differ     uint64  `json:"differ"`
 	Fields     []Field `json:"fields"`
@@ -86,6 +90,12 @@ func (p *Plan) judgeTimers() {
 	for _, name := range t.Untried {
 		p.warn("the timer %s is set, but was not tried: within %d days it is due for no key that was followed", name, t.Days)
 	}
+	for _, name := range t.Unset {
+		p.warn("no sampled key has the timer %s, so it was not tried", name)
+	}
+	if t.LeftOut {
+		p.warn("the timers of only %s were tried, and those of the rest were left out", words.Counted(t.Keys, "key"))
+	}
 	if t.Differ > 0 {
 		p.warn("within %d days, the timers would leave %s of %s otherwise than the active rules would", t.Days, words.Count(t.Differ), words.Counted(t.Keys, "key"))
 	}
@@ -104,6 +114,9 @@ func (p *Plan) judgeLacks() {
 		} else {
 			p.warn("the next rules lack the table %q, which has a row in %s. Its rows are kept as they are, and may go stale", l.Name, p.Records.some(l.Keys))
 		}
+	}
+	if n := p.Records.EarlierTimers; n > 0 {
+		p.warn("%s have timers that were due before the migration began. Those keep their old code, since a repair cannot read the old layout", p.Records.some(n))
 	}
 	if p.Stops != "" {
 		p.warn("the repair lacks the running job %q, and so stops it for good. The keys that it has yet to reach are skipped", p.Stops)

@@ -75,7 +75,11 @@ func timersSummary(timers *client.Timers) string {
 	if timers.Paused {
 		pace += ", and paused until `rulebook timers resume`"
 	}
-	return fmt.Sprintf("Timers: %s set. The background is %s.", count(set), pace)
+	summary := fmt.Sprintf("Timers: %s set. The background is %s.", count(set), pace)
+	if timers.RepairNeeded {
+		summary += " Some are HELD since their repair was rolled back, and calls on their keys are refused until `rulebook upgrade RULES --repair`."
+	}
+	return summary
 }
 
 func listStuckTimers(ctx context.Context, cluster *client.Client, out *output) error {

@@ -91,6 +91,7 @@ func (m *Machine) majorityReady(votes []Vote) bool {
 		switch voters++; {
 		case v.Ready:
 			ready++
+		case v == Withdrawn && release.WithdrawnVotesAreAwaited.At(m.upgrades.level):
 		case v.Incapable:
 			incapable, inability = incapable+1, v.Refusal
 		case v.Cast():

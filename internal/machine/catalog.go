@@ -90,7 +90,7 @@ type Vote struct {
 }
 
 // Withdrawn takes the place of a voter's word that its host is incapable, from its next start until it has compiled the module again.
-// To the machine it is one more such word, so it needs no format level. To a client it is no vote.
+// It is stored as one more such word. To a client it is no vote, nor from level 5 on to an activation.
 var Withdrawn = Vote{Refusal: "it has restarted, and is compiling the module again", Incapable: true}
 
 // Cast reports whether the voter has voted.

@@ -120,3 +120,11 @@ func TestOnlyACommandThatSaysSoVoidsASchedule(t *testing.T) {
 		}
 	}
 }
+
+func TestAnActivationWaitsForAWithdrawnVote(t *testing.T) {
+	m, chunks := startAt(t, release.Highest), chunksOf(variant(t, "dearer"))
+	apply(t, m, append(chunks, Command{Kind: Ready, Module: chunks[0].Module, Voter: 1, Incapable: true, Refusal: Withdrawn.Refusal})...)
+	if r := receiptOf(t, m, Command{Kind: Activate, Module: chunks[0].Module, Replaces: 1}); r.Reason != protocol.NotReady || !r.Retryable {
+		t.Errorf("got %+v", r)
+	}
+}

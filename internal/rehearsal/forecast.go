@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"cmp"
+	"math"
 	"math/big"
 	"slices"
 	"time"
@@ -15,8 +16,8 @@ import (
 const (
 	// forecastDays reach the next run of any monthly timer.
 	forecastDays = 35
-	// The first so many chunks of the sample are forecast, so that the rest of its fuel is left for the conversion.
-	forecastChunks = 64
+	// The sample is forecast until it has passed both so many chunks, and so many keys with timers. The rest of its fuel is for the conversion.
+	forecastChunks, forecastKeys = 64, 64 * chunkRecords
 	// A round follows one key until it has had so many due times, which suffices for a daily timer, or has burnt so much fuel.
 	forecastTimes, forecastFuel = 64, 4_000_000
 )
@@ -42,6 +43,12 @@ type future struct {
 	stopped       bool        // a conversion awaits a repair, or too many are overdue
 	events        []emitted
 	runs          []run
+}
+
+// hasTimers reports whether a stored entry has any.
+func hasTimers(r table.Record) bool {
+	due, after := entry.Next(r.Layout, r.Value)
+	return due != entry.Never || after != math.MaxUint32
 }
 
 // A run is a step that has run.
@@ -258,16 +265,20 @@ func (t *forecast) add(u *forecast) {
 	t.events.add(u.events)
 }
 
-// untriedTimers names the next rules' timers that some key of the sample has set, and that the forecast never ran.
-func (j *job) untriedTimers(sum *tally) (names []string) {
+// noteUntried adds to a forecast's report the next rules' timers that it never ran, and whether it left out some keys.
+func (j *job) noteUntried(found *plan.Timers, sum *tally) {
 	for id, t := range j.supposed.Timers {
 		_, declared := j.next.Description().Timer(t.Name)
-		ran := slices.ContainsFunc(sum.forecast.Steps, func(s plan.Step) bool { return s.Name == "timer:"+t.Name && s.New > 0 })
-		if declared && sum.timers[id] > 0 && !ran {
-			names = append(names, t.Name)
+		ran := slices.ContainsFunc(found.Steps, func(s plan.Step) bool { return s.Name == "timer:"+t.Name && s.New > 0 })
+		switch {
+		case !declared || ran:
+		case sum.timers[id] > 0:
+			found.Untried = append(found.Untried, t.Name)
+		case j.changesCode():
+			found.Unset = append(found.Unset, t.Name)
 		}
 	}
-	return names
+	found.LeftOut = sum.unforecast > 0 || sum.sampled < j.plan.Records.Total && len(j.supposed.Timers) > 0
 }
 
 func (t *forecast) report(fields *entryComparer) *plan.Timers {

@@ -92,6 +92,9 @@ func (j *job) suppose(time int64) (err error) {
 	return err
 }
 
+// changesCode cannot tell which methods another module changes, so any may be.
+func (j *job) changesCode() bool { return j.request.Module != j.catalog.Active().Module }
+
 func (j *job) changesLayouts() bool { return len(j.catalog.Converts(j.next.Description())) > 0 }
 
 func (j *job) repairsConversion() bool {
@@ -122,6 +125,7 @@ func (j *job) perform() (*plan.Plan, error) {
 	p, active := &j.plan, j.catalog.Active()
 	p.Active = rulesOf(active.Number, active.Module, active.Description)
 	p.Next = rulesOf(active.Number+1, j.request.Module, j.next.Description())
+	p.NamesUntried = true
 	p.Waits = j.catalog.Migration != nil && j.changesLayouts()
 	if err := schema.KeepsArguments(j.next.Description(), active.Description); err != nil && !j.changesLayouts() {
 		p.NoWayBack = err.Error()

@@ -8,6 +8,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal/past"
 )
@@ -40,6 +41,8 @@ type Request struct {
 	Rises     machine.Rises
 	Scheduled bool   // for some later time
 	Since     uint64 // the latest of the replicas' answers to Await
+	// Smallest is the voter with the least memory, which need not be one that rehearses.
+	Smallest status.Machine
 	// Interpret has the replica also run a sample in the other engine.
 	Interpret bool
 	// Job, unless it is empty, is one of the active rules' to try in place of a module. JobArgs are in JSON.

@@ -191,8 +191,10 @@ func TestReplicasAgreeAndChangeNothing(t *testing.T) {
 			judged := plan.Judge([]*plan.Plan{first, must(participants[1].Run(request))})
 
 			r, checked := judged.Records, judged.Replicas[1].Interpreted
-			// Prices differ between these versions, and the smaller memory holds few calls. Nothing else may be found.
-			unmeant := slices.DeleteFunc(judged.Warnings, func(w string) bool { return strings.Contains(w, " calls") })
+			// Prices differ between these versions, and the smaller memory holds few calls, none of which sets a timer. Nothing else may be found.
+			unmeant := slices.DeleteFunc(judged.Warnings, func(w string) bool {
+				return strings.Contains(w, " calls") || strings.HasPrefix(w, "no sampled key has the timer")
+			})
 			if len(judged.Blocks)+len(unmeant) > 0 || judged.Waits != (next == "v5") || r.Sampled != records || r.BytesAfter <= r.BytesBefore ||
 				r.Totals[0].Before.Sign() <= 0 || judged.Commands.Replayed == 0 || judged.Commands.Writes.Compared != judged.Commands.Replayed ||
 				checked.Commands == 0 || checked.Records == 0 {

@@ -71,6 +71,7 @@ func (j *job) replay() error {
 	}
 
 	found.Unreached = unreached(stretch.Calls, len(calls))
+	found.Uncalled = j.uncalled(stretch.Calls)
 	found.PerSecond = presentRate(stretch.Calls, j.scene.Time())
 	found.Old, found.New = old.cost(len(calls)), next.cost(len(calls))
 	found.Load = found.PerSecond * j.busyFor(found.New.Microseconds/1e6)
@@ -95,6 +96,16 @@ func unreached(calls []past.Call, replayed int) (methods []string) {
 			methods = append(methods, c.Method)
 		}
 		seen[c.Method] = true
+	}
+	return methods
+}
+
+// uncalled returns the methods that may have changed, and that no call names.
+func (j *job) uncalled(calls []past.Call) (methods []string) {
+	for _, m := range j.next.Description().Methods {
+		if j.changesCode() && !slices.ContainsFunc(calls, func(c past.Call) bool { return c.Method == m.Name }) {
+			methods = append(methods, m.Name)
+		}
 	}
 	return methods
 }

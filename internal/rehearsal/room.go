@@ -14,8 +14,10 @@ func (j *job) room(growth int64) plan.Quota {
 	quotas := j.scene.Usage.Quotas(&j.catalog.Limits)
 	q := plan.Quota{Limit: quotas[0].Limit, Ceiling: j.catalog.Ceiling.NewRecords, Before: quotas[0].Used, After: quotas[0].Used + growth}
 	quotas[0].Used = q.After
-	if _, full := (status.Machine{Memory: j.host.Memory}).Shortage(quotas); full {
-		q.Overfills = j.host.Name
+	for _, voter := range []status.Machine{{Voter: j.host.Name, Memory: j.host.Memory}, j.request.Smallest} {
+		if _, full := voter.Shortage(quotas); full {
+			q.Overfills = voter.Voter
+		}
 	}
 	return q
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
 )
@@ -30,5 +31,12 @@ func TestOldRowsAreKeptUnaskedOnlyWithAmpleRoom(t *testing.T) {
 		if r := l.rehearse(t, "split", Request{}).Records; r.RoomToKeep != c.want || strings.Join(r.Tables, " ") != "record" {
 			t.Errorf("with %s, it says %+v", name, r)
 		}
+	}
+}
+
+func TestARewriteMustFitAVoterThatDoesNotRehearse(t *testing.T) {
+	p := subscribers(t, day, "north").rehearse(t, "split", Request{Smallest: status.Machine{Voter: "c2", Memory: 100}})
+	if got := findings(p); !strings.Contains(got, "would fill the memory of c2") {
+		t.Errorf("got %s", got)
 	}
 }

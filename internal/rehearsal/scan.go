@@ -9,6 +9,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -32,10 +33,10 @@ const (
 
 // A chunk is the next records in the table's order, and then what came of them.
 type chunk struct {
-	number  int // from 0
-	records []table.Record
-	arena   []byte
-	done    chan struct{}
+	forecasts bool
+	records   []table.Record
+	arena     []byte
+	done      chan struct{}
 
 	tally
 	err error
@@ -118,10 +119,13 @@ func (j *job) read(ctx context.Context, stripes int, work, inOrder chan<- *chunk
 	defer close(work)
 	defer close(inOrder)
 	defer j.scene.Close()
-	k, sent, repairs := new(chunk), 0, j.repairsConversion()
+	k, sent, timed, repairs := new(chunk), 0, 0, j.repairsConversion()
 	send := func() {
-		k.number, k.done = sent, make(chan struct{})
-		sent++
+		k.forecasts = sent < forecastChunks || timed < forecastKeys && release.RehearsalsFollowFurther.At(j.catalog.Level)
+		k.done, sent = make(chan struct{}), sent+1
+		for _, r := range k.records {
+			timed += oneIf(hasTimers(r) || j.plan.Records.Converts) // which may set some
+		}
 		work <- k // The runners take all that comes.
 		select {
 		case inOrder <- k:
@@ -155,7 +159,7 @@ func (j *job) try(ctx context.Context, work <-chan *chunk) {
 	defer t.close()
 	t.ctx = ctx
 	for k := range work {
-		k.tally, k.err = j.newTally(k.number < forecastChunks), context.Cause(ctx)
+		k.tally, k.err = j.newTally(k.forecasts), context.Cause(ctx)
 		k.took = processorTime(func() {
 			for i := 0; i < len(k.records) && k.err == nil; i++ {
 				k.err = t.try(k.records[i], &k.tally)
@@ -194,6 +198,7 @@ func (j *job) report(sum *tally) {
 		found.OnlyFilled = onlyFilled(j.fields.pairs, sum.fields)
 	}
 	_, found.DroppedTotals = j.totalsOf(j.before)
+	found.EarlierTimers = sum.earlierTimers
 	found.Events, j.plan.Lacks = sum.events, j.lacks(sum)
 	if g := j.supposed.Migration; found.Converts && g != nil {
 		for _, id := range g.Tables {
@@ -202,7 +207,7 @@ func (j *job) report(sum *tally) {
 	}
 	if sum.forecast != nil {
 		j.plan.Timers = sum.forecast.report(j.outcomes)
-		j.plan.Timers.Untried = j.untriedTimers(sum)
+		j.noteUntried(j.plan.Timers, sum)
 	}
 	if found.Converts && sum.sampled > 0 {
 		scale := float64(found.Total) / float64(sum.sampled)

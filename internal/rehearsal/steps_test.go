@@ -38,6 +38,18 @@ func (l *ledger) rehearse(t *testing.T, version string, r Request) *plan.Plan {
 }
 
 func (l *ledger) rehearseModule(t *testing.T, module []byte, r Request) *plan.Plan {
+	return plan.Judge([]*plan.Plan{ofWhatWasTried(l.wholeAccount(t, module, r))})
+}
+
+// ofWhatWasTried spares a test the calls of every method: see TestAMethodThatNoCallUsedIsNoPass.
+func ofWhatWasTried(account *plan.Plan) *plan.Plan {
+	if account.Commands.Uncalled = nil; account.Timers != nil {
+		account.Timers.Unset = nil
+	}
+	return account
+}
+
+func (l *ledger) wholeAccount(t *testing.T, module []byte, r Request) *plan.Plan {
 	r.Module, r.Replaces = l.stageModule(module), l.Catalog().Active().Number
 	participant, since := l.participant(t)
 	r.Since = since
@@ -45,7 +57,7 @@ func (l *ledger) rehearseModule(t *testing.T, module []byte, r Request) *plan.Pl
 	if !r.Interpret {
 		account.Replicas[0].Interpreted = new(plan.Interpreted) // which spares a warning
 	}
-	return plan.Judge([]*plan.Plan{account})
+	return account
 }
 
 func wantText(t *testing.T, got any, want ...string) {

@@ -22,6 +22,8 @@ type tally struct {
 	keptBytes                 int64             // of the old rows that the conversion keeps
 	events                    map[string]uint64 // that the conversion or the job emits
 	rows, timers              []uint64          // the entries that have each, by id
+	unforecast                uint64            // entries whose timers were not followed
+	earlierTimers             uint64            // entries with timers that come before the conversion being repaired
 	job                       jobTally
 	forecast                  *forecast // nil if these are not forecast
 
@@ -53,6 +55,7 @@ func (t *tally) add(u *tally) {
 	t.failures, t.growth = t.failures+u.failures, t.growth+u.growth
 	t.stuckExamples = addMishaps(t.stuckExamples, u.stuckExamples...)
 	t.keptBytes, t.crowded, t.unkept = t.keptBytes+u.keptBytes, t.crowded+u.crowded, t.unkept+u.unkept
+	t.unforecast, t.earlierTimers = t.unforecast+u.unforecast, t.earlierTimers+u.earlierTimers
 	addFields(t.fields, u.fields)
 	addCounts(t.rows, u.rows)
 	addCounts(t.timers, u.timers)

@@ -92,7 +92,7 @@ func (t *trial) follow(stored table.Record, into *tally) error {
 		}
 	} else if t.pass != nil { // What the timers before a conversion do is none of its repair's doing.
 		before, err := t.catchUpToPass(t.pass, stored)
-		if err != nil || !exists(before) {
+		if into.earlierTimers += uint64(oneIf(!sameEntry(stored, before))); err != nil || !exists(before) {
 			return err
 		}
 		old = before
@@ -158,6 +158,7 @@ func (t *trial) runPass(old table.Record, into *tally) (next table.Record, stuck
 
 func (t *trial) forecast(old, next table.Record, into *tally) error {
 	if into.forecast == nil {
+		into.unforecast += uint64(oneIf(hasTimers(next)))
 		return nil
 	}
 	if t.earlier == nil && t.pass != nil { // Its conversion is being repaired, so the active one is no guide.

@@ -14,6 +14,7 @@ import (
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/rehearsal/past"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -25,6 +26,8 @@ type world struct {
 	calls, steps *machine.Settler
 	earlier      *machine.Settler // ends the running pass before the next rules come; nil if there is no need
 	activated    int64
+	usesStuck    bool // a call may replace or delete an entry that the running pass has left stuck
+	catchesUp    bool // a call is tried until its keys have caught up, as the real one was
 	stretch      *past.Stretch
 
 	records map[string]table.Record // those touched so far
@@ -32,8 +35,9 @@ type world struct {
 
 	// Of the call in hand.
 	time    int64
-	absent  []string // the keys that it found empty
-	refusal string   // why one of its entries cannot be used
+	absent  []string     // the keys that it found empty
+	refusal string       // why one of its entries cannot be used
+	stuck   table.Record // the latest such entry
 	failure error
 	writes  *xxh3.Hasher
 	changes []change // once it has ended
@@ -51,6 +55,8 @@ func (j *job) newWorld(rules *sandbox.Program, next bool, stretch *past.Stretch)
 	w := &world{runner: j.newRunner(), course: j.course(rules, next), activated: j.activated, stretch: stretch, records: map[string]table.Record{}, writes: xxh3.New()}
 	w.calls, w.steps = w.settler(w.course), w.settler(w.course)
 	w.calls.Watch(w.note)
+	w.catchesUp = release.RehearsalsFollowFurther.At(j.catalog.Level)
+	w.usesStuck = w.catchesUp && !j.changesLayouts()
 	if next && j.catalog.Migration != nil && !j.request.Repair {
 		w.earlier = w.settler(j.course(j.active, false))
 	}
@@ -135,7 +141,10 @@ func (w *world) get(key []byte) (table.Record, bool) {
 		return table.Record{}, false
 	}
 	var r table.Record
-	if r, w.refusal, w.failure = w.current(string(key)); !exists(r) {
+	if r, w.refusal, w.failure = w.current(string(key)); w.refusal == protocol.RecordStuck && w.usesStuck {
+		w.refusal = ""
+		return w.stuck, true // The machine knows which calls may use it.
+	} else if !exists(r) {
 		w.absent = append(w.absent, string(key))
 	}
 	return r, exists(r)
@@ -152,7 +161,7 @@ func (w *world) current(key string) (r table.Record, refusal string, err error) 
 	if err != nil || !exists(r) {
 		return table.Record{}, "", err
 	}
-	settled, err := w.settle(w.steps, r, w.time)
+	settled, err := w.settleForCall(w.steps, r, w.time)
 	if err == nil && settled.Stuck == nil {
 		w.keep(key, settled.Record)
 	}
@@ -171,8 +180,22 @@ func (w *world) load(key string) (r table.Record, refusal string, err error) {
 	if r.Key, r.Value = []byte(key), bytes.Clone(r.Value); w.earlier == nil {
 		return r, "", nil
 	}
-	settled, err := w.settle(w.earlier, r, w.activated)
+	settled, err := w.settleForCall(w.earlier, r, w.activated)
 	return settled.Record, refusalOf(&settled), err
+}
+
+// settleForCall catches up only while the replay has fuel left.
+func (w *world) settleForCall(s *machine.Settler, r table.Record, time int64) (machine.Settled, error) {
+	settled, err := w.settle(s, r, time)
+	for err == nil && settled.CatchingUp && w.catchesUp && w.fuel < replayFuel {
+		if err = w.pace(); err == nil {
+			settled, err = w.settle(s, settled.Record, time)
+		}
+	}
+	if settled.Stuck != nil {
+		w.stuck = settled.Record
+	}
+	return settled, err
 }
 
 func refusalOf(s *machine.Settled) string {

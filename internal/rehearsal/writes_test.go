@@ -29,11 +29,7 @@ func purses(t *testing.T, calls ...string) *ledger {
 
 // account rehearses the rules in a folder, and returns what a caller would get.
 func (l *ledger) account(t *testing.T, folder string) (account *plan.Plan) {
-	request := Request{Module: l.stageModule(moduleIn(folder)), Replaces: l.Catalog().Active().Number}
-	participant, since := l.participant(t)
-	request.Since = since
-	sent := must(participant.Run(request))
-	sent.Replicas[0].Interpreted = new(plan.Interpreted) // which spares a warning, and a second compiler
+	sent := ofWhatWasTried(l.wholeAccount(t, moduleIn(folder), Request{}))
 	must(0, json.Unmarshal(must(json.Marshal(sent)), &account))
 	return account
 }

@@ -82,6 +82,7 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	}
 	request := rehearsal.Request{
 		Replaces: d.Replaces, Repair: d.Repair, KeepOld: d.KeepOld, Scheduled: d.Scheduled, Since: d.Since, Interpret: d.Interpret, Job: d.Job, JobArgs: d.JobArgumentsJson,
+		Smallest: s.advice.Room().Smallest,
 	}
 	if d.Probation != nil {
 		request.Probation, request.Rises = termsOf(d.Probation)
