@@ -24,7 +24,7 @@ const archiveRate, archiveWithin = 64e6, 160 * time.Second
 type archiveCommand struct {
 	To            string        `required:"" placeholder:"PLACE" help:"A folder, or s3://BUCKET/PREFIX."`
 	SnapshotEvery time.Duration `default:"10m" placeholder:"TIME" help:"The time between snapshots, which bounds the log that a restore must replay (default ${default})."`
-	Keep          time.Duration `default:"168h" placeholder:"TIME" help:"How far back it must be possible to restore (default ${default}). With 0, only the newest snapshot and the log after it stay."`
+	Keep          time.Duration `default:"168h" placeholder:"TIME" help:"How far back it must be possible to restore (default ${default}). With 0, only the newest two snapshots and the log since them stay."`
 	AlarmAfter    time.Duration `default:"10s" placeholder:"TIME" help:"The lag at which the replicas raise an alarm (default ${default})."`
 	SnapshotRate  quota         `placeholder:"BYTES" help:"How much of a snapshot may be moved each second (default 64MB, and more for a state above 10 GB)."`
 	// Retire frees the log, 4 GiB or more, that each replica keeps for an archive. It is off because that archive would get a gap if it went on.
@@ -36,7 +36,7 @@ type archiveCommand struct {
 func (*archiveCommand) Help() string {
 	return `It runs until it is stopped, and saves the cluster's log twice a second. It copies one snapshot from the cluster, and makes the later ones itself, so it needs as much memory as a replica. Run it apart from the voters. A line that starts with "ready" says that the archive can be restored.
 
-Killing it is safe, and so is running two. While it or the store is down, the replicas keep up to 4 GiB of log for it, or more for a large and busy state, and raise an alarm. They remember the archive until it is retired, and no other is begun in its place. It needs an operator's credentials, or a caller's made with --archiver.
+Killing it is safe, and so is running two. While it or the store is down, the replicas keep at least 4 GiB of log for it, and more while their disks have room, and raise an alarm. They remember the archive until it is retired, and no other is begun in its place. It needs an operator's credentials, or a caller's made with --archiver.
 
 For S3, it reads $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and $AWS_REGION, and $AWS_ENDPOINT_URL for a server other than Amazon's. docs/archive.md has the other ways to sign in. The archive holds every record and command, unencrypted.
 
