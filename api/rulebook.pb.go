@@ -5377,7 +5377,9 @@ type ReleasedLog struct {
 	// By era, which is the high bits of a term: a number that tells it from another override's that drew the same.
 	Marks map[uint64]uint64 `protobuf:"bytes,14,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// In the reply to a report: why this voter cannot keep the log for a new archive.
-	NoRoom        string `protobuf:"bytes,15,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	NoRoom string `protobuf:"bytes,15,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	// The hash of all results through each index after which a recent override began.
+	Landmarks     map[uint64][]byte `protobuf:"bytes,16,rep,name=landmarks,proto3" json:"landmarks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5515,6 +5517,13 @@ func (x *ReleasedLog) GetNoRoom() string {
 		return x.NoRoom
 	}
 	return ""
+}
+
+func (x *ReleasedLog) GetLandmarks() map[uint64][]byte {
+	if x != nil {
+		return x.Landmarks
+	}
+	return nil
 }
 
 type ArchiveReport struct {
@@ -6412,7 +6421,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\bposition\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"A\n" +
 	"\x0fReleasedRequest\x12.\n" +
-	"\x05after\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\x05after\"\xa3\x04\n" +
+	"\x05after\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\x05after\"\xa8\x05\n" +
 	"\vReleasedLog\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x12\n" +
@@ -6429,11 +6438,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"\vcontradicts\x18\f \x01(\bR\vcontradicts\x12\x1c\n" +
 	"\tremembers\x18\r \x01(\bR\tremembers\x129\n" +
 	"\x05marks\x18\x0e \x03(\v2#.rulebook.v1.ReleasedLog.MarksEntryR\x05marks\x12\x17\n" +
-	"\ano_room\x18\x0f \x01(\tR\x06noRoom\x1a8\n" +
+	"\ano_room\x18\x0f \x01(\tR\x06noRoom\x12E\n" +
+	"\tlandmarks\x18\x10 \x03(\v2'.rulebook.v1.ReleasedLog.LandmarksEntryR\tlandmarks\x1a8\n" +
 	"\n" +
 	"MarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdd\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a<\n" +
+	"\x0eLandmarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xdd\x01\n" +
 	"\rArchiveReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x14\n" +
@@ -6537,7 +6550,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -6629,6 +6642,7 @@ var file_rulebook_proto_goTypes = []any{
 	nil,                          // 87: rulebook.v1.Answers.DeflatedDescriptionsEntry
 	nil,                          // 88: rulebook.v1.FeedPart.DescriptionsEntry
 	nil,                          // 89: rulebook.v1.ReleasedLog.MarksEntry
+	nil,                          // 90: rulebook.v1.ReleasedLog.LandmarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
@@ -6671,90 +6685,91 @@ var file_rulebook_proto_depIdxs = []int32{
 	71, // 37: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
 	74, // 38: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
 	89, // 39: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
-	2,  // 40: rulebook.v1.OutletRequest.kind:type_name -> rulebook.v1.OutletKind
-	3,  // 41: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	6,  // 42: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	9,  // 43: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	11, // 44: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	13, // 45: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	18, // 46: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	21, // 47: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	27, // 48: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	29, // 49: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	31, // 50: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	37, // 51: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	39, // 52: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	40, // 53: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	52, // 54: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	54, // 55: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	56, // 56: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	50, // 57: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
-	58, // 58: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	42, // 59: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
-	42, // 60: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
-	42, // 61: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
-	42, // 62: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
-	44, // 63: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
-	45, // 64: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
-	46, // 65: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	48, // 66: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	59, // 67: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	62, // 68: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	61, // 69: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	75, // 70: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	77, // 71: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	80, // 72: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	78, // 73: rulebook.v1.Rulebook.Outlet:input_type -> rulebook.v1.OutletRequest
-	65, // 74: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	67, // 75: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	69, // 76: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	72, // 77: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	84, // 78: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	82, // 79: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	4,  // 80: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	7,  // 81: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	10, // 82: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	12, // 83: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	14, // 84: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	19, // 85: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	22, // 86: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	28, // 87: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	30, // 88: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	32, // 89: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	38, // 90: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	38, // 91: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	41, // 92: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	53, // 93: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	55, // 94: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	57, // 95: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	51, // 96: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
-	29, // 97: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	43, // 98: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
-	43, // 99: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
-	43, // 100: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
-	43, // 101: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
-	41, // 102: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
-	41, // 103: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
-	47, // 104: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	49, // 105: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	60, // 106: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	63, // 107: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	64, // 108: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	76, // 109: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	76, // 110: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	81, // 111: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	79, // 112: rulebook.v1.Rulebook.Outlet:output_type -> rulebook.v1.OutletReply
-	66, // 113: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	68, // 114: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	70, // 115: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	73, // 116: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	85, // 117: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	83, // 118: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	80, // [80:119] is the sub-list for method output_type
-	41, // [41:80] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	90, // 40: rulebook.v1.ReleasedLog.landmarks:type_name -> rulebook.v1.ReleasedLog.LandmarksEntry
+	2,  // 41: rulebook.v1.OutletRequest.kind:type_name -> rulebook.v1.OutletKind
+	3,  // 42: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	6,  // 43: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	9,  // 44: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	11, // 45: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	13, // 46: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	18, // 47: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	21, // 48: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	27, // 49: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	29, // 50: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	31, // 51: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	37, // 52: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	39, // 53: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	40, // 54: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	52, // 55: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	54, // 56: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	56, // 57: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	50, // 58: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
+	58, // 59: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	42, // 60: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
+	42, // 61: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
+	42, // 62: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
+	42, // 63: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
+	44, // 64: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
+	45, // 65: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
+	46, // 66: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	48, // 67: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	59, // 68: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	62, // 69: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	61, // 70: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	75, // 71: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	77, // 72: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	80, // 73: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	78, // 74: rulebook.v1.Rulebook.Outlet:input_type -> rulebook.v1.OutletRequest
+	65, // 75: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	67, // 76: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	69, // 77: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	72, // 78: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	84, // 79: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	82, // 80: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	4,  // 81: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	7,  // 82: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	10, // 83: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	12, // 84: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	14, // 85: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	19, // 86: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	22, // 87: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	28, // 88: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	30, // 89: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	32, // 90: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	38, // 91: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	38, // 92: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	41, // 93: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	53, // 94: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	55, // 95: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	57, // 96: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	51, // 97: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
+	29, // 98: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	43, // 99: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
+	43, // 100: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
+	43, // 101: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
+	43, // 102: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
+	41, // 103: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
+	41, // 104: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
+	47, // 105: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	49, // 106: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	60, // 107: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	63, // 108: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	64, // 109: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	76, // 110: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	76, // 111: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	81, // 112: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	79, // 113: rulebook.v1.Rulebook.Outlet:output_type -> rulebook.v1.OutletReply
+	66, // 114: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	68, // 115: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	70, // 116: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	73, // 117: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	85, // 118: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	83, // 119: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	81, // [81:120] is the sub-list for method output_type
+	42, // [42:81] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -6771,7 +6786,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,8 @@ type ReleasedLog struct {
 	SnapshotIndex uint64
 	// Marks has, by era, a number that tells it from another override's that drew the same.
 	Marks map[uint64]uint64
+	// Landmarks has the hash of all results through each index after which a recent override began.
+	Landmarks map[uint64][]byte
 
 	Batches []LogBatch
 	// Contradicts says that the cluster's history lacks the batch that they were to follow.
@@ -91,7 +93,7 @@ func (c *Client) askReleased(ctx context.Context, name string, ask func(context.
 	log := ReleasedLog{
 		Cluster: reply.Cluster, History: reply.History, Role: status.Role(reply.Role), Serving: reply.Serving, Time: reply.Time,
 		Base: reply.Base, Released: reply.Released, Snapshot: logPosition(reply.Snapshot), SnapshotIndex: reply.SnapshotIndex,
-		Batches: logBatches(reply.Batches), Contradicts: reply.Contradicts, Remembers: reply.Remembers, NoRoom: reply.NoRoom, Marks: reply.Marks,
+		Batches: logBatches(reply.Batches), Contradicts: reply.Contradicts, Remembers: reply.Remembers, NoRoom: reply.NoRoom, Marks: reply.Marks, Landmarks: reply.Landmarks,
 	}
 	copy(log.Hash[:], reply.Hash)
 	return log, nil

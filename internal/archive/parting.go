@@ -91,7 +91,7 @@ var errUnconfirmed = errors.New("no replica that serves has the log from where t
 
 // ConfirmKept checks that a history has the results that a replay gives from one index to the last that it has kept.
 // It may have other results for the same batches, since a resolve can replace an answer that a lossy override has forgotten.
-// So the replay goes on through a replica's log, and must come to that replica's hash, which covers all earlier results.
+// So the replay must come to a replica's hash, which covers all earlier results. If that has no landmark there, it goes on through its log.
 // The error is a retryable one if no replica answered.
 func (a *Archive) ConfirmKept(ctx context.Context, after, kept uint64, history string, replicas []AskReplica) error {
 	from := node.End
@@ -152,6 +152,9 @@ func (s *State) follow(history string, ask AskReplica) error {
 		log, err := ask.serving(s.Position())
 		if err != nil || log.History != history || log.Contradicts {
 			return cmp.Or(err, errUnconfirmed)
+		}
+		if hash := log.Landmarks[s.Index()]; len(hash) == len(seal.Hash) {
+			return s.Check(wire.Seal{Index: s.Position().Index, Hash: [16]byte(hash)})
 		}
 		seal = cmp.Or(seal, wire.Seal{Index: log.Released, Hash: log.Hash})
 		var batches []consensus.Batch

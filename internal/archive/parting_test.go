@@ -107,7 +107,32 @@ func TestKeptResultsMustLeadToAReplicasHash(t *testing.T) {
 	}
 }
 
-// Promise 79. Nothing but the log ties the archive's results to a later hash. So the exporter stops, and offers --until.
+func TestKeptResultsAreConfirmedThoughTheLogIsTrimmed(t *testing.T) {
+	t.Parallel()
+	l, ctx := newLedger(t, "a"), t.Context()
+	_, last := l.archived(t, 4)
+	a := open(t, l.dir)
+	end, err := a.segment(ctx, last)
+	must(t, err)
+	state, err := a.Load(ctx, node.End)
+	must(t, err)
+	defer state.Close()
+	after := state.Index()
+	_, err = state.Advance(ctx, node.End, nil)
+	must(t, err)
+	hash := state.Machine().Chain()
+	for _, want := range []error{nil, node.ErrDiffers} {
+		replica := func(client.LogPosition) (client.ReleasedLog, error) {
+			return client.ReleasedLog{Serving: true, History: end.History, Base: 1e6, Released: 1e6, Landmarks: map[uint64][]byte{end.Index: hash[:]}}, nil
+		}
+		if err := a.ConfirmKept(ctx, after, end.Index, end.History, []AskReplica{replica}); !errors.Is(err, want) {
+			t.Errorf("it ended with %v, and not %v", err, want)
+		}
+		hash[0]++
+	}
+}
+
+// Promise 79. Below level 5, nothing but the log ties the archive's results to a later hash. So the exporter stops, and offers --until.
 func TestKeptResultsAreRefusedOnceTheLogIsTrimmed(t *testing.T) {
 	t.Parallel()
 	err := behindTheLedger(t)(trimmed)

@@ -61,10 +61,14 @@ func releasedLog(log replica.ReleasedLog, err error) (*api.ReleasedLog, error) {
 	for _, m := range log.Marks {
 		marks[uint64(m.Era)] = m.Nonce
 	}
+	landmarks := map[uint64][]byte{}
+	for _, l := range log.Landmarks {
+		landmarks[l.Index] = l.Chain[:]
+	}
 	return &api.ReleasedLog{
 		Cluster: log.Cluster, History: log.History, Role: string(log.Role), Serving: log.Serving, Time: log.Time,
 		Base: log.Base, Released: log.Released, Hash: log.Hash[:], Snapshot: logPosition(log.Snapshot.Position), SnapshotIndex: log.Snapshot.Command,
-		Batches: logBatches(log.Batches), Contradicts: log.Contradicts, Remembers: log.Remembers, NoRoom: log.NoRoom, Marks: marks,
+		Batches: logBatches(log.Batches), Contradicts: log.Contradicts, Remembers: log.Remembers, NoRoom: log.NoRoom, Marks: marks, Landmarks: landmarks,
 	}, recoveryError(err)
 }
 

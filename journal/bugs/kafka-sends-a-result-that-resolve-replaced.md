@@ -14,7 +14,7 @@
 
 **Cost.** The kept stretch is replayed twice, and the log since the override once. A dispute that was resolved after the parting may also cause a refusal.
 
-**Limit.** A replica keeps about 320 MiB of log. Once all have dropped the parting, nothing ties the archive's results to a hash of theirs, so the exporter stops, and the operator must use `--until` (`TestKeptResultsAreRefusedOnceTheLogIsTrimmed`).
+**Limit** ([since fixed](kafka-stops-once-the-confirming-log-is-trimmed.md))**.** A replica keeps about 320 MiB of log. Once all have dropped the parting, nothing ties the archive's results to a hash of theirs, so the exporter stops, and the operator must use `--until` (`TestKeptResultsAreRefusedOnceTheLogIsTrimmed`).
 
 **Attack.** An independent tester ran the exporter 12 times after three lossy overrides, with writes going on, an upgrade in the kept stretch, another in the replicas' log, and a voter down or frozen. Four runs asked for a stretch outside their archive. The other eight sent no wrong write, and no confirmation failed.
 **A sibling path still gave the replaced result,** with the fault build as the host that miscomputes. If the archive ends with the disputed command and one more, the new history keeps all of it, and the archiver goes on. The old history's seal then counts as confirming the write.
