@@ -19,9 +19,11 @@ type bank struct {
 	cluster *client.Client
 }
 
-func newBank(t *testing.T) bank {
+func newBank(t *testing.T) bank { return bankOf(t, servertest.Start(t, true, "a")) }
+
+func bankOf(t *testing.T, cluster *servertest.Cluster) bank {
 	b := bank{T: t}
-	config, err := client.Load(filepath.Join(servertest.Start(t, true, "a").Dir, "operator"))
+	config, err := client.Load(filepath.Join(cluster.Dir, "operator"))
 	b.must(err)
 	config.Timeout = 5 * time.Minute
 	b.cluster, err = client.New(config)
