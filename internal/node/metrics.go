@@ -166,11 +166,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(quotaLimitMetric, gauge, float64(q.Limit), q.Name)
 	}
 	collectEntries(out, &s.Entries)
-	var archiveLag float64
-	for _, a := range s.Archives {
-		archiveLag = max(archiveLag, a.LagSeconds)
-	}
-	out <- prometheus.MustNewConstMetric(archiveMetric, gauge, archiveLag)
+	out <- prometheus.MustNewConstMetric(archiveMetric, gauge, s.ArchiveLag())
 	if s.Role == status.Observer {
 		return
 	}
