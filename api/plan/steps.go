@@ -32,6 +32,8 @@ type Timers struct {
 	Unset []string `json:"unset,omitempty"`
 	// LeftOut says that other keys have timers too, or may have.
 	LeftOut bool `json:"left_out,omitempty"`
+	// DifferMeanwhile of the keys end the same, but have other rows or timers before that.
+	DifferMeanwhile uint64 `json:"differ_meanwhile,omitempty"`
 	// Differ of the keys end with other rows or timers.
 	Differ     uint64  `json:"differ"`
 	Fields     []Field `json:"fields"`
@@ -98,6 +100,9 @@ func (p *Plan) judgeTimers() {
 	}
 	if t.Differ > 0 {
 		p.warn("within %d days, the timers would leave %s of %s otherwise than the active rules would", t.Days, words.Count(t.Differ), words.Counted(t.Keys, "key"))
+	}
+	if t.DifferMeanwhile > 0 {
+		p.warn("within %d days, the timers would leave %s of %s otherwise for a while, though the same in the end", t.Days, words.Count(t.DifferMeanwhile), words.Counted(t.Keys, "key"))
 	}
 	for _, f := range t.Totals {
 		if f.Differ > 0 {

@@ -25,11 +25,13 @@ const (
 // A forecaster runs a key's timers into the future under both versions, and compares what comes of them.
 type forecaster struct {
 	*runner
-	old, next future
-	matcher   *matcher
-	now       int64
-	totals    []string // that both versions declare
-	outcomes  []byte   // of the latest key
+	old, next  future
+	matcher    *matcher
+	now        int64
+	totals     []string // that both versions declare
+	outcomes   []byte   // of the latest key
+	parted     bool     // its entries have differed at some due time
+	unreported []fieldTally
 }
 
 // A future is one key under one version.
@@ -61,6 +63,7 @@ func (j *job) forecasts() bool {
 func (j *job) newForecaster(p *runner, next *course) *forecaster {
 	newFuture := func(c *course) future { return future{course: c, steps: p.settler(c)} }
 	f := &forecaster{runner: p, old: newFuture(j.course(j.active, false)), next: newFuture(next), matcher: j.newMatcher(p, next), now: j.scene.Time()}
+	f.unreported = f.matcher.newTallies()
 	f.totals, f.old.counter, f.next.counter = j.newCounters(p, j.catalog.Active().Number, next)
 	return f
 }
@@ -74,7 +77,7 @@ type forecast struct {
 
 // try takes an entry as each version finds it. The old one does not exist if the active rules cannot use it.
 func (f *forecaster) try(old, next table.Record, into *forecast) error {
-	f.outcomes = f.outcomes[:0]
+	f.outcomes, f.parted = f.outcomes[:0], false
 	if err := cmp.Or(f.old.begin(old), f.next.begin(next)); err != nil {
 		return err
 	}
@@ -105,19 +108,32 @@ func (f *forecaster) follow() (finished bool, err error) {
 		if times > forecastTimes || f.fuel >= fuel {
 			return false, nil
 		}
-		if err := cmp.Or(f.advance(&f.old, at), f.advance(&f.next, at)); err != nil {
+		if err := cmp.Or(f.compareMeanwhile(), f.advance(&f.old, at), f.advance(&f.next, at)); err != nil {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
+// compareMeanwhile comes between due times, since a later timer may cover up a difference.
+func (f *forecaster) compareMeanwhile() error {
+	if f.parted || f.old.stopped || f.next.stopped || len(f.old.runs)+len(f.next.runs) == 0 {
+		return nil
+	}
+	defer f.uncount(len(f.outcomes), f.fuel)
+	same, _, err := f.matcher.match(f.old.record, f.next.record, f.unreported)
+	f.parted = !same
+	return err
+}
+
+// uncount leaves the work since some point out of the digest and the sample's fuel, on which replicas of release 1.3.0 must agree.
+func (f *forecaster) uncount(outcomes int, fuel int64) {
+	f.outcomes, f.fuel, f.restAt = f.outcomes[:outcomes], fuel, f.restAt-(f.fuel-fuel)
+}
+
 // followRarerTimers takes more rounds, each without the timer that has run most, so that an hourly one cannot hide a monthly one.
-// They count in neither the digest nor the sample's fuel, on which replicas of release 1.3.0 must agree.
 func (f *forecaster) followRarerTimers() error {
-	defer func(outcomes int, fuel int64) {
-		f.outcomes, f.fuel, f.restAt = f.outcomes[:outcomes], fuel, f.restAt-(f.fuel-fuel)
-	}(len(f.outcomes), f.fuel)
+	defer f.uncount(len(f.outcomes), f.fuel)
 	var left []uint8
 	for id := range f.next.Timers {
 		left = append(left, uint8(id))
@@ -220,6 +236,8 @@ func (f *forecaster) compare(into *forecast) error {
 	same, _, err := f.matcher.match(f.old.record, f.next.record, into.fields)
 	if !same {
 		into.Differ++
+	} else if f.parted {
+		into.DifferMeanwhile++
 	}
 	return err
 }
@@ -251,7 +269,7 @@ func (t *forecast) countRuns(key string, old, next *future) {
 
 func (t *forecast) add(u *forecast) {
 	t.Keys, t.CutShort, t.Differ = t.Keys+u.Keys, t.CutShort+u.CutShort, t.Differ+u.Differ
-	t.Uncompared += u.Uncompared
+	t.Uncompared, t.DifferMeanwhile = t.Uncompared+u.Uncompared, t.DifferMeanwhile+u.DifferMeanwhile
 	for _, more := range u.Steps {
 		s := t.step(more.Name)
 		s.Old, s.New = s.Old+more.Old, s.New+more.New

@@ -21,6 +21,7 @@ func TestWhatNoReplayedAnswerShowsIsStillNoPass(t *testing.T) {
 		{"float", "buy", `{}`, []string{"warned", "in the reply of buy, net was int32 and is now float64. A caller may fail to read it, after its call has run"}},
 		{"swapped", "buy", `{}`, []string{"warned", "in the reply of buy, net was field 1 and is now field 2. A caller may fail to read it, after its call has run"}},
 		{"endless", "crash", `{}`, []string{"warned", "1 of 1 call would get another answer"}},
+		{"early", "borrow", `{"account": "ann"}`, []string{"warned", "within 35 days, the timers would leave 1 of 1 key otherwise for a while, though the same in the end"}},
 		{"renewal", "open", `{"account": "ann"}`, []string{
 			"blocked", "timer_fails: within 35 days, the timer renew would newly fail for 1 of 1 key", "for 1 of 1 key, a timer runs too often or too long to be followed for 35 days",
 			"within 35 days, the timers would leave 1 of 1 key otherwise than the active rules would",

@@ -23,6 +23,7 @@ type (
 var (
 	accounts      = sdk.Records[Account]()
 	refill, renew = accounts.Timer("refill"), accounts.Timer("renew")
+	lend          = accounts.Timer("lend")
 )
 
 func open(tx sdk.Tx[Account], n Name) (None, error) {
@@ -30,6 +31,24 @@ func open(tx sdk.Tx[Account], n Name) (None, error) {
 	refill.Set(tx.At(n.Account), tx.Now()+hour)
 	renew.Set(tx.At(n.Account), tx.Now()+month)
 	return None{}, nil
+}
+
+// borrow has a timer lend the account a month, and take it back an hour later.
+func borrow(tx sdk.Tx[Account], n Name) (None, error) {
+	tx.Put(n.Account, &Account{})
+	lend.Set(tx.At(n.Account), tx.Now()+hour)
+	return None{}, nil
+}
+
+func lendOrTakeBack(e sdk.Entry) {
+	if a, _ := accounts.Get(e); a.Months > 0 {
+		accounts.Put(e, &Account{})
+		return
+	}
+	accounts.Put(e, &Account{1})
+	if lend.Set(e, e.Now()+hour); has("early") {
+		lend.Set(e, e.Now()+hour/60)
+	}
 }
 
 func crash(sdk.Tx[Account], None) (None, error) {
@@ -56,9 +75,10 @@ func init() {
 	}
 	sdk.Register(sdk.Rules[Account]{
 		Name: "till", Layout: 1,
-		Methods: []sdk.Method[Account]{method, sdk.Write("open", "", open), sdk.Write("crash", "", crash)},
+		Methods: []sdk.Method[Account]{method, sdk.Write("open", "", open), sdk.Write("crash", "", crash), sdk.Write("borrow", "", borrow)},
 		Parts: []sdk.Part{
 			refill.Runs(func(e sdk.Entry) { refill.Set(e, e.Now()+hour) }),
+			lend.Runs(lendOrTakeBack),
 			renew.Runs(func(sdk.Entry) {
 				if has("renewal") {
 					panic("no tariff")
