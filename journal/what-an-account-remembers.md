@@ -27,7 +27,7 @@ A trace does not depend on the caller. Only what is forgotten within five minute
 | Bytes of the record, without a subscriber, estimated from its fields | 365 | 882 |
 | Fuel of a session's request | 23,000 | 39,000 |
 
-So 30 million accounts that keep up the full rate over Diameter all day need about 16 GB more. Accounts that use no credit control are as before. The costliest request that the search finds takes 943,000 fuel, and took 937,000.
+So 30 million accounts that keep up the full rate over Diameter all day need about 16 GB more. Accounts that use no credit control are as before. While the quota of records is full, an update now gets 3004 too, since its trace adds bytes. The costliest request that the search finds takes 943,000 fuel, and took 937,000.
 It first took 972,000, so a single service's grants are now found with one look-up. Splitting `grant`, to spare refusals the fuel of reserving, gained nothing.
 
 The layouts are fixed, so that the rules can be rolled back. Traces therefore lie in the field `unordered`, where the earlier rules even recognize the events, and spans lie in `remainders`. A checksum shows whether earlier rules have run since.

@@ -78,7 +78,8 @@ func (a *account) adopt() {
 		*a.spare() += a.Remainders[i].Spare
 	}
 	p, lastEvent := a.past, a.Inherited
-	p.eventTraces = len(a.Traces)
+	p.eventTraces = min(len(a.Traces), mostTraces)
+	a.Traces = a.Traces[:p.eventTraces]
 	if len(a.Events) == eventsShown {
 		lastEvent = max(lastEvent, a.Events[0].At)
 	}

@@ -76,6 +76,22 @@ func TestASuccessorIsNoOtherCaller(t *testing.T) {
 	}
 }
 
+func TestRollbacksPileUpNoTraces(t *testing.T) {
+	n := newNetwork(t)
+	for turn := range uint32(4) {
+		for number := range uint32(requestsKnown) {
+			n.send(n.request("initial", 7, 1000*turn+number)).OK(nil)
+		}
+		n.Upgrade(filepath.Join(release130(t), "v1"))
+		n.send(n.request("update", 7, 1000*turn+999)).OK(nil)
+		n.Upgrade("../v1")
+	}
+	var record struct{ Unordered []tariff.PaidEvent }
+	if n.Record("ada").Decode(&record); len(record.Unordered) > eventsKnown+requestsKnown {
+		t.Errorf("it has %d", len(record.Unordered))
+	}
+}
+
 // This is the limit of any bounded memory.
 func TestALateRequestDatedAmongForgottenOnesIsRefusedAndChargesNothing(t *testing.T) {
 	n := newNetwork(t)

@@ -41,6 +41,7 @@ func (g *Gateway) CheckTerms(ctx context.Context) error {
 
 // WatchTerms keeps up the gateway's claim until ctx ends, and reports any that differs.
 func (g *Gateway) WatchTerms(ctx context.Context) {
+	g.agreed = true
 	for ticks := time.Tick(termsPeriod / 2); ; {
 		select {
 		case <-ticks:
@@ -98,16 +99,27 @@ func (g *Gateway) storeTerms(ctx context.Context, kind string) error {
 
 func (g *Gateway) claimTerms(ctx context.Context) error {
 	now := g.cluster.Now().Truncate(termsPeriod)
-	for _, period := range []time.Time{now, now.Add(termsPeriod)} {
-		_, err := g.cluster.Do(ctx, client.Command{
-			Method: "balance", Args: tariff.Lookup{Account: fmt.Sprintf("terms:%x", g.config.Terms.hash())},
-			ID: client.KeyID(fmt.Sprint("gy/terms/", period.Unix())), Lifetime: receiptLife,
-		})
-		if hasCode(err, protocol.IDReused) {
-			return errOtherTerms
-		} else if err != nil {
+	// After an outage nobody holds this minute, so a gateway that starts goes by the latest claim.
+	for age := time.Duration(0); !g.agreed && age <= receiptLife; age += termsPeriod {
+		if err := g.claim(ctx, now.Add(-age), longPast); err == nil {
+			break
+		} else if !hasCode(err, protocol.DeadlinePassed) {
 			return err
 		}
 	}
-	return nil
+	if err := g.claim(ctx, now, time.Time{}); err != nil {
+		return err
+	}
+	return g.claim(ctx, now.Add(termsPeriod), time.Time{})
+}
+
+func (g *Gateway) claim(ctx context.Context, period, deadline time.Time) error {
+	_, err := g.cluster.Do(ctx, client.Command{
+		Method: "balance", Args: tariff.Lookup{Account: fmt.Sprintf("terms:%x", g.config.Terms.hash())},
+		ID: client.KeyID(fmt.Sprint("gy/terms/", period.Unix())), Deadline: deadline, Lifetime: receiptLife,
+	})
+	if hasCode(err, protocol.IDReused) {
+		return errOtherTerms
+	}
+	return err
 }

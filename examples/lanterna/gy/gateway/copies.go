@@ -19,6 +19,9 @@ const (
 	longestLife, clockSlack = 25 * time.Hour, 30 * time.Second
 )
 
+// longPast is the deadline of a command that is to find a receipt, but never run.
+var longPast = time.Unix(1, 0)
+
 // eventLives are the only times for which a gateway has an event's receipt kept. The rules must be told the time, so it is among
 // the arguments, which a copy must repeat. Since there are few, a gateway with another setting can try them all.
 var eventLives = []time.Duration{
@@ -92,14 +95,13 @@ func (x *exchange) otherForms(tried *tariff.CreditRequest) (forms []*tariff.Cred
 }
 
 // lookFor tries whether the receipt that has the request's id is that of another gateway's call, and ends with reused if it is not.
-// A command whose deadline has passed finds a receipt, but never runs.
 func (x *exchange) lookFor(forms []*tariff.CreditRequest, reused error) {
 	if len(forms) == 0 {
 		x.done(client.Answer{}, reused)
 		return
 	}
 	x.sent = time.Now()
-	x.cluster.Go(client.Command{Method: method, Args: forms[0], ID: x.id(), Deadline: time.Unix(1, 0), Lifetime: receiptLife}, func(ran client.Answer, err error) {
+	x.cluster.Go(client.Command{Method: method, Args: forms[0], ID: x.id(), Deadline: longPast, Lifetime: receiptLife}, func(ran client.Answer, err error) {
 		if hasCode(err, protocol.IDReused) || hasCode(err, protocol.DeadlinePassed) || hasCode(err, protocol.BadArguments) {
 			x.lookFor(forms[1:], reused)
 		} else {

@@ -41,7 +41,11 @@ const payer = "447700900001"
 var smsc = diameter.Node{Host: "smsc.example", Realm: "example"}
 
 func newSite(t *testing.T, level int, keepEvents time.Duration) *site {
-	module, err := build.Module(t.Context(), "../../v1")
+	return newSiteOn(t, "../../v1", level, keepEvents)
+}
+
+func newSiteOn(t *testing.T, rules string, level int, keepEvents time.Duration) *site {
+	module, err := build.Module(t.Context(), rules)
 	must(t, err)
 	s := &site{T: t, Manual: servertest.StartManual(t, level, false, module), answers: make(chan credit.Answer, 1)}
 	s.cluster, err = client.New(client.Addresses(s.Serve(s.Manual)))
@@ -102,13 +106,15 @@ func TestARequestFromAFastClockIsChargedOnce(t *testing.T) {
 			s.text(credit.Termination, "report", made)
 		}
 		send()
-		for i := range 16 {
+		s.call("topup", `, "amount": 50000000`)
+		for i := range 300 {
 			s.text(credit.Event, fmt.Sprint("later", i), made)
+			s.text(credit.Termination, fmt.Sprint("stray", i), made)
 		}
 		for _, wait := range []time.Duration{10 * time.Minute, 55*time.Minute - time.Second, time.Second, time.Minute, time.Hour} {
 			s.advance(wait)
-			if send(); s.call("account", "").SMSUsed != 18 {
-				t.Fatalf("at level %d, %v after their date, 18 messages were charged as %d", level, s.Now().Sub(made), s.call("account", "").SMSUsed)
+			if send(); s.call("account", "").SMSUsed != 602 {
+				t.Fatalf("at level %d, %v after their date, 602 messages were charged as %d", level, s.Now().Sub(made), s.call("account", "").SMSUsed)
 			}
 		}
 	}

@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/rulebook/internal/proof/cache"
+	"example.com/rulebook/internal/release"
+)
+
+func refusesOtherTermsAfter(t *testing.T, rules string, outage time.Duration) {
+	s := newSiteOn(t, rules, release.Highest, 0)
+	must(t, s.gateway.CheckTerms(t.Context()))
+	s.advance(outage)
+	mistyped := s.gateway.config
+	mistyped.Terms.Home = []string{"010"}
+	if err := New(s.cluster, mistyped).CheckTerms(t.Context()); !errors.Is(err, errOtherTerms) {
+		t.Errorf("a gateway with other terms got %v", err)
+	}
+	must(t, s.gateway.CheckTerms(t.Context()))
+}
+
+func TestTheTermsOutlastAnOutage(t *testing.T) {
+	t.Parallel()
+	refusesOtherTermsAfter(t, "../../v1", 30*time.Hour)
+}
+
+func TestTheTermsOutlastAShortOutageUnderRelease130sRules(t *testing.T) {
+	t.Parallel()
+	source, err := cache.Source("../../../..", "5160a79d0a5a4880a15c4a32f5046b0933c022da")
+	if err != nil {
+		t.Skip("this copy of the source lacks that commit:", err)
+	}
+	refusesOtherTermsAfter(t, filepath.Join(source, "examples", "lanterna", "v1"), 4*time.Minute)
+}
