@@ -106,7 +106,7 @@ func (h *header) checkCommas(lines []line, row *schema.Type) error {
 		}
 		var split []line
 		for _, l := range lines {
-			if allDigits(strings.TrimLeft(cellAt(l.written, column), " -")) && allDigits(cellAt(l.written, column+1)) {
+			if spellOneNumber(cellAt(l.written, column), cellAt(l.written, column+1)) {
 				split = append(split, l)
 			}
 		}
@@ -118,7 +118,7 @@ func (h *header) checkCommas(lines []line, row *schema.Type) error {
 		forWords := proseHeading.MatchString(fold(cellAt(h.headings, column+1))) || takesFractions && columnHas(lines, column+1, unicode.IsLetter)
 		hasPoints := columnHas(lines, column, func(r rune) bool { return r == '.' })
 		for _, l := range split {
-			if onlyZeros || forWords && !hasPoints || len(l.written) > shortest {
+			if onlyZeros || forWords && (!hasPoints || thousands.MatchString(l.cells[column+1])) || len(l.written) > shortest {
 				return fmt.Errorf(`row %d: %s,%s may be one number; write "%[2]s,%[3]s" if it is, and %[2]s,"%[3]s" if it is two cells`, l.number, l.cells[column], l.cells[column+1])
 			}
 		}
@@ -126,7 +126,26 @@ func (h *header) checkCommas(lines []line, row *schema.Type) error {
 	return nil
 }
 
-var proseHeading = regexp.MustCompile(`^(note|comment|remark|description)s?$`)
+var (
+	proseHeading = regexp.MustCompile(`^(note|comment|remark|description)s?$`)
+	thousands    = regexp.MustCompile(`^\d{3}(\.|$)`)
+)
+
+// spellOneNumber takes two neighbouring cells as they were written.
+func spellOneNumber(first, second string) bool {
+	if strings.TrimSpace(first) == "" || second == "" || !allDigits(second[:1]) {
+		return false
+	}
+	_, ok := splitNumber(strings.TrimSpace(first + "," + second))
+	return ok
+}
+
+// isDitto reports whether a quoted cell is all that lies between two cells which hold only a quotation mark.
+func (h *header) isDitto(written string) bool {
+	inside, quoted := strings.CutPrefix(strings.Trim(written, " "), `"`)
+	inside, ends := strings.Trim(strings.TrimSuffix(inside, `"`), " "), "\n"+string(h.separator)
+	return quoted && strings.Contains(inside, "\n") && strings.Contains(ends, inside[:1]) && strings.Contains(ends, inside[len(inside)-1:])
+}
 
 func columnHas(lines []line, column int, character func(rune) bool) bool {
 	return slices.ContainsFunc(lines, func(l line) bool { return strings.ContainsFunc(cellAt(l.cells, column), character) })

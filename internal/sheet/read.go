@@ -94,6 +94,8 @@ func (h *header) checkCells(cells []string) error {
 	switch key := cellAt(cells, h.key); {
 	case h.separator == ',' && len(h.written) > h.width:
 		return errors.New("it has more cells than the header, so a comma may have split a number; put quotes around such a cell, or remove the spare comma")
+	case slices.ContainsFunc(h.written, h.isDitto):
+		return errors.New("its quotation marks join several rows in one cell; write out what a ditto mark stands for")
 	case key == "":
 		return errors.New("its key is empty")
 	case len(key) > MaxKeyBytes:
