@@ -76,6 +76,9 @@ func pathNeed(path string) need {
 }
 
 func (s *Server) gateUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	if info.FullMethod != api.Rulebook_Call_FullMethodName {
+		connOf(ctx).toll.add(handlerToll)
+	}
 	if refusal := s.permit(connOf(ctx), rpcNeed(info.FullMethod), info.FullMethod); refusal != nil {
 		return nil, grpcError(refusal)
 	}
@@ -104,6 +107,7 @@ func (s *Server) gatedEarly(service grpc.ServiceDesc) *grpc.ServiceDesc {
 }
 
 func (s *Server) gateStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+	connOf(stream.Context()).toll.add(openingToll)
 	if refusal := s.permit(connOf(stream.Context()), rpcNeed(info.FullMethod), info.FullMethod); refusal != nil {
 		return grpcError(refusal)
 	}

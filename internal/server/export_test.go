@@ -1,6 +1,34 @@
 package server
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/internal/size"
+)
+
+// HeldTolls is a name's purse for tolls, whose clock a test sets.
+type HeldTolls struct {
+	purse
+	Elapsed atomic.Int64
+	Asked   atomic.Bool
+}
+
+// HoldTolls takes a name that has not connected yet.
+func (s *Server) HoldTolls(name string) *HeldTolls {
+	h := new(HeldTolls)
+	h.overdraft, h.now = overdraft, func() time.Time { h.Asked.Store(true); return time.Unix(0, h.Elapsed.Load()) }
+	s.paces.Store(name, pace{tolls: &h.purse})
+	return h
+}
+
+// Leave spends all but so much of one core's time.
+func (h *HeldTolls) Leave(left time.Duration) {
+	h.spend(mostSaved+mostOwed-left/time.Duration(size.Cores()), mostOwed+overdraft)
+}
+
+// Overdrawn reports whether that is gone too.
+func (h *HeldTolls) Overdrawn() bool { return h.spend(0, 0) >= mostOwed }
 
 // EarnBy sets the clock by which a name earns its requests. It must not have connected yet.
 func (s *Server) EarnBy(name string, now func() time.Time) {

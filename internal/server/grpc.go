@@ -82,6 +82,9 @@ type service struct {
 
 func (s *service) Call(ctx context.Context, command *api.Command) (*api.Answer, error) {
 	answer, refusal := s.call(ctx, connOf(ctx), command)
+	if refusal != nil && !refusal.Retryable {
+		connOf(ctx).toll.add(handlerToll)
+	}
 	return answer, grpcError(refusal)
 }
 

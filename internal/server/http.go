@@ -92,6 +92,9 @@ func wellQueried(next http.Handler) http.Handler {
 func paced(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := connOfRequest(r)
+		if !isCall(r.URL.Path) {
+			c.toll.add(handlerToll)
+		}
 		if r.ProtoMajor == 1 && isCall(r.URL.Path) {
 			c.payToRead(0)
 		} else if r.ProtoMajor == 1 {

@@ -20,7 +20,7 @@ const (
 	frameCost   = 10 * time.Microsecond  // a frame that starts no request, or a refusal that needs no goroutine
 	handlerCost = 50 * time.Microsecond  // a request that needs one
 	requestCost = 500 * time.Microsecond // a request that is no call, or a call that is refused for good
-	surveyCost  = 5 * time.Millisecond   // one that asks other replicas, or searches the latest writes
+	surveyCost  = 5 * time.Millisecond   // one that asks other replicas, searches the latest writes, or writes a long document
 	sheetCost   = 50 * time.Millisecond  // one that writes out a sheet
 	// mostSaved is what a name that has been quiet may spend at once. A debt beyond mostOwed is forgiven.
 	mostSaved, mostOwed = time.Second, time.Second
@@ -40,7 +40,7 @@ func costOf(path string) time.Duration {
 	switch {
 	case isCall(path), path == "/livez", path == "/readyz":
 		return 0
-	case path == "/v1/survey", path == "/v1/rehearsal", path == "/v1/record":
+	case path == "/v1/survey", path == "/v1/rehearsal", path == "/v1/record", path == "/v1/openapi.json", path == "/metrics":
 		return surveyCost
 	case strings.HasPrefix(path, "/v1/sheets/"):
 		return sheetCost
@@ -48,23 +48,24 @@ func costOf(path string) time.Duration {
 	return requestCost
 }
 
-// pace is the two purses of one name. A nil purse has no limit.
-type pace struct{ serving, reading *purse }
+// pace is the purses of one name. A nil purse has no limit.
+type pace struct{ serving, reading, tolls *purse }
 
 // paceOf sets no limit for voters and operators, who can do worse.
 func (s *Server) paceOf(m cluster.Member) pace {
 	if m.Role == cluster.Voter || m.Role == cluster.Operator {
 		return pace{}
 	}
-	p, _ := s.paces.LoadOrStore(m.Name, pace{&purse{now: time.Now}, &purse{now: time.Now}})
+	p, _ := s.paces.LoadOrStore(m.Name, pace{&purse{now: time.Now}, &purse{now: time.Now}, &purse{now: time.Now, overdraft: overdraft}})
 	return p.(pace)
 }
 
 type purse struct {
-	now    func() time.Time
-	mu     sync.Mutex
-	paidAt time.Time   // when it will have earned all that it has spent
-	owed   atomic.Bool // something, when it last looked. Sound calls read only this
+	now       func() time.Time
+	overdraft time.Duration // beyond mostOwed
+	mu        sync.Mutex
+	paidAt    time.Time   // when it will have earned all that it has spent
+	owed      atomic.Bool // something, when it last looked. Sound calls read only this
 }
 
 func (p *purse) mayOwe() bool { return p != nil && p.owed.Load() }
@@ -77,7 +78,7 @@ func (p *purse) spend(cost, limit time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.now()
-	debt := min(max(p.paidAt.Sub(now), -mostSaved)+cost, mostOwed)
+	debt := min(max(p.paidAt.Sub(now), -mostSaved)+cost, mostOwed+p.overdraft)
 	if debt <= limit {
 		p.paidAt = now.Add(debt)
 		p.owed.Store(debt > 0)

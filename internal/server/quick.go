@@ -33,6 +33,7 @@ func (s *Server) serveHTTP2(c *conn) {
 			return taken
 		},
 		Idle:    func() { c.payToRead(frameCost) },
+		Reset:   func() { c.toll.add(handlerToll) },
 		Handler: s.http.Handler, Hold: c.account.Hold, Log: s.log,
 	}
 	service.Serve(context.WithValue(context.Background(), connKey{}, c), c, s.stopping.Done())

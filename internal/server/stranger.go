@@ -19,9 +19,11 @@ var errLongGreeting = errors.New("the handshake is too long")
 // stranger is a socket that has yet to show a certificate. TLS would gather 256 KiB of it before checking anything.
 type stranger struct {
 	net.Conn
-	large *connLimit // which it enters once it has sent more than is usual
-	read  int
-	known bool // its handshake has ended
+	large     *connLimit // which it enters once it has sent more than is usual
+	turnstile *turnstile
+	inside    bool // of that
+	read      int
+	known     bool // its handshake has ended
 }
 
 // newLargeGreetings lets long handshakes take a quarter as much as the budget.
@@ -37,7 +39,9 @@ func (s *stranger) Read(b []byte) (int, error) {
 	if s.read == mostGreeting {
 		return 0, errLongGreeting
 	}
+	s.stepOut()
 	n, err := s.Conn.Read(b[:min(len(b), mostGreeting-s.read)])
+	s.inside = err == nil && s.turnstile.enter()
 	if s.read <= usualGreeting && s.read+n > usualGreeting {
 		s.large.enter(s.Conn)
 	}
@@ -45,7 +49,21 @@ func (s *stranger) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// Write may wait for the other end, and must not hold up other handshakes meanwhile.
+func (s *stranger) Write(b []byte) (int, error) {
+	s.stepOut()
+	return s.Conn.Write(b)
+}
+
+func (s *stranger) stepOut() {
+	if s.inside {
+		s.inside = false
+		s.turnstile.leave()
+	}
+}
+
 func (s *stranger) leave() {
+	s.stepOut()
 	s.known = true
 	s.large.leave(s.Conn)
 }

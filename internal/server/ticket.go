@@ -133,6 +133,11 @@ func (e *entrance) enter(h holder, arrived time.Duration, calls ...*api.Command)
 
 // turnAway refuses a call. Its place bounds the refusals that wait to be written, and its one byte takes nothing from others.
 func (e *entrance) turnAway(h holder, arrived time.Duration, c *api.Command, refusal *api.Refusal) {
+	if refusal.Code == api.CodeOverloaded {
+		e.conn.toll.add(overloadToll)
+	} else {
+		e.conn.toll.add(unrunToll)
+	}
 	t := e.newTicket(h, arrived)
 	t.add(c, 1)
 	t.take()
@@ -154,6 +159,7 @@ func (e *entrance) enterAfterPing(t *ticket, c *api.Command) {
 	kept := proto.CloneOf(c)
 	t.add(kept, e.least)
 	t.take()
+	e.conn.toll.add(handlerToll)
 	e.conn.account.Hold(pingBytes)
 	go func() {
 		defer e.conn.account.Hold(-pingBytes)

@@ -101,7 +101,7 @@ type watched struct {
 
 func (w watched) Accept() (net.Conn, error) {
 	conn, err := w.Listener.Accept()
-	return w.account.GRPC(conn), err
+	return w.account.GRPC(conn, func(http2.FrameType) {}), err
 }
 
 func newPlayer(t *testing.T) *player {

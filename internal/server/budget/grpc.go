@@ -24,19 +24,20 @@ const (
 )
 
 // GRPC watches a server's frames go by, since gRPC tells nothing of half a message,
-// nor of a reply that waits for the client. The server must also be given Messages.
+// nor of a reply that waits for the client. The server must also be given Messages. read hears of each frame that comes.
 //
 //	           is charged when    and given back when
 //	a call     its headers come   its trailers leave, or either end resets it
 //	a request  its bytes come     Messages hears that it is used
 //	a reply    Messages hears it  its bytes leave
-func (a *Account) GRPC(conn net.Conn) net.Conn {
-	return &grpcConn{Conn: conn, account: a, in: frames{skip: len(http2.ClientPreface)}, calls: map[uint32]bool{}}
+func (a *Account) GRPC(conn net.Conn, read func(http2.FrameType)) net.Conn {
+	return &grpcConn{Conn: conn, account: a, read: read, in: frames{skip: len(http2.ClientPreface)}, calls: map[uint32]bool{}}
 }
 
 type grpcConn struct {
 	net.Conn
 	account *Account
+	read    func(http2.FrameType)
 
 	// mu is held throughout a write. So a client that takes nothing from the socket is
 	// read no further, and cannot have gRPC queue an acknowledgement for each frame.
@@ -54,7 +55,7 @@ func (c *grpcConn) Read(b []byte) (int, error) {
 	defer c.mu.Unlock()
 	before, data := c.overhead(), 0
 	c.in.scan(b[:n], func(frame http2.FrameHeader) {
-		switch frame.Type {
+		switch c.read(frame.Type); frame.Type {
 		case http2.FrameData:
 			if data += int(frame.Length); frame.Length < crumbSize {
 				c.crumbs++

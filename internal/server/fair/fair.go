@@ -10,8 +10,9 @@
 //  2. All lines together have Room bytes, and one has a quarter of them at most.
 //  3. Once half of a client's places are taken, or all of the bytes, only a line with less than its equal
 //     part may take more, up to a second bound. Otherwise those who send most would get everything that falls free.
+//  4. While a caller's streams that have ended still hold MostPlaces, its other streams get none. Otherwise each hang-up would gain it a client's places.
 //
-// Nothing here waits or locks, but for opening a line. So lines that ask at the same moment may each take the last of something.
+// Nothing here waits or locks, but for opening a line, or one that has ended. So lines that ask at the same moment may each take the last of something.
 package fair
 
 import (
@@ -54,14 +55,21 @@ type share struct {
 
 type caller struct {
 	share
-	hosts map[uint64]*share
+	hosts   map[uint64]*share
+	orphans atomic.Int64 // the places of its streams that have ended
 }
 
-// Line is the way in for one stream or connection. It needs no closing.
+// Line is the way in for one stream or connection. Only a stream's needs closing.
 type Line struct {
-	queue          *Queue
-	own            share
-	client, caller *share
+	queue  *Queue
+	own    share
+	client *share
+	caller *caller
+
+	stream  bool
+	ended   atomic.Bool
+	ending  sync.Mutex // guards orphans
+	orphans int64      // its part of the caller's
 }
 
 // New returns a queue that follows a governor, and tells it how much the largest client holds.
@@ -80,11 +88,27 @@ func (q *Queue) Connection(name, host string) *Line {
 	if c.hosts[slot] == nil {
 		c.hosts[slot] = new(share)
 	}
-	return &Line{queue: q, client: c.hosts[slot], caller: &c.share}
+	return &Line{queue: q, client: c.hosts[slot], caller: c}
 }
 
 // Stream returns a line for a stream of the same caller.
-func (l *Line) Stream() *Line { return &Line{queue: l.queue, client: new(share), caller: l.caller} }
+func (l *Line) Stream() *Line {
+	return &Line{queue: l.queue, client: new(share), caller: l.caller, stream: true}
+}
+
+// Close says that a stream has ended. Its places are still given back by Take.
+func (l *Line) Close() {
+	l.ended.Store(true)
+	l.countOrphans()
+}
+
+func (l *Line) countOrphans() {
+	l.ending.Lock()
+	defer l.ending.Unlock()
+	held := l.own.places.Load()
+	l.caller.orphans.Add(held - l.orphans)
+	l.orphans = held
+}
 
 // among returns how many would be busy, if s were one of them.
 func (s *share) among(busy *atomic.Int64) int64 {
@@ -109,7 +133,7 @@ func (l *Line) Limit() int {
 
 // Places returns how many more the line may take. It is 0 or less if there are none.
 func (l *Line) Places() int {
-	if l.own.bytes.Load() >= lineRoom {
+	if l.own.bytes.Load() >= lineRoom || l.stream && l.caller.orphans.Load() >= MostPlaces {
 		return 0
 	}
 	limit, own, taken := int64(l.Limit()), l.own.places.Load(), l.client.places.Load()
@@ -142,6 +166,9 @@ func (l *Line) Take(places, bytes int) {
 	}
 	woken = l.caller.add(places, bytes, woken)
 	l.queue.all.add(places, bytes, woken)
+	if l.ended.Load() {
+		l.countOrphans()
+	}
 
 	// A client with a larger limit is reported as holding the same fraction of the governor's.
 	advice, held := l.queue.advice, int(l.client.places.Load())-min(places, 0)

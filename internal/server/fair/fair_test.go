@@ -164,9 +164,30 @@ func TestAllThatWasTakenIsGivenBack(t *testing.T) {
 		})
 	}
 	all.Wait()
-	for _, s := range []*share{&shared.own, shared.client, shared.caller, &q.all} {
+	for _, s := range []*share{&shared.own, shared.client, &shared.caller.share, &q.all} {
 		if s.places.Load() != 0 || s.bytes.Load() != 0 || s.busy.Load() != 0 || q.clients.Load() != 0 {
 			t.Errorf("%d places, %d bytes, %d nodes and %d clients are left", s.places.Load(), s.bytes.Load(), s.busy.Load(), q.clients.Load())
 		}
+	}
+}
+
+func TestHangingUpGainsACallerNoPlaces(t *testing.T) {
+	q := limitedTo(1000)
+	ended, held := streams(q, "mallory", 200), 0
+	for _, l := range ended {
+		held += fill(1, l)
+		l.Close()
+	}
+	if held > 2*MostPlaces {
+		t.Errorf("its streams that have ended hold %d places", held)
+	}
+	if fill(1, streams(q, "shop", 1)...) == 0 {
+		t.Error("another caller gets no place")
+	}
+	for _, l := range ended {
+		l.Take(-l.Taken(), -l.Taken())
+	}
+	if fill(1, streams(q, "mallory", 1)...) == 0 {
+		t.Error("it gets no place once those calls have run")
 	}
 }

@@ -72,6 +72,8 @@ type Service struct {
 	// Idle, if set, is called on the reader after each frame that neither opens nor completes a request.
 	// It may wait, to slow the client down.
 	Idle func()
+	// Reset, if it is set, hears of each request that the client resets. It must not wait.
+	Reset func()
 	// Handler serves the others, each on a goroutine. A response is sent when it returns, or flushes.
 	Handler http.Handler
 	// Hold is told of memory as it is taken, and with a negative number as it is given back.

@@ -105,6 +105,9 @@ func (c *connection) processFrame(frame http2.Frame) (*Request, error) {
 		} else if r != nil {
 			c.abandon(r)
 		}
+		if c.Reset != nil {
+			c.Reset()
+		}
 	case *http2.WindowUpdateFrame:
 		return nil, c.widen(id, int64(f.Increment))
 	case *http2.SettingsFrame:
