@@ -242,6 +242,8 @@ type Archive struct {
 	Trouble    string  `json:"trouble,omitempty"`
 	By         string  `json:"by,omitempty"`    // the name in the archiver's credentials
 	Level      int     `json:"level,omitempty"` // the highest format level that its archivers support, or 0 if one does not say
+	// Trimmed counts the batches that the archive lacks, and that this replica's log no longer holds, or never did.
+	Trimmed uint64 `json:"trimmed,omitempty"`
 }
 
 // Agreement is the outcome of comparing two replicas' digests.

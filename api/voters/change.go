@@ -74,6 +74,16 @@ func (l List) Apply(c Change) (List, error) {
 	return next, nil
 }
 
+// CheckTurn refuses to admit a newcomer while another change is unfinished. Quorums would be safe, but neither change's plan would hold.
+func (l List) CheckTurn(c Change) error {
+	_, admitted := l.Find(c.Member.Name)
+	at := slices.IndexFunc(l.Members, func(m Member) bool { return m.Stage != Voter && m.Stage != Removed })
+	if c.Step != Admit || admitted != 0 || at < 0 {
+		return nil
+	}
+	return fmt.Errorf("the change of %s is unfinished, and voters change one at a time: run its command again, or give it up with `rulebook voters remove %[1]s`", l.Members[at].Name)
+}
+
 func errGone(m Member) error {
 	return fmt.Errorf("the name %s belongs to a voter that is %s, and is never used again: choose another", m.Name, m.Stage)
 }

@@ -115,23 +115,35 @@ func TestAnEarlyCopyIsUsedWhileTheLogCatchesUp(t *testing.T) {
 	}
 }
 
-// Such a snapshot may be all that is left, so it is used. But nothing shows that it is not another archive's.
-func TestASnapshotThatTheLogCannotPlaceIsUsedWithAWarning(t *testing.T) {
+// Such a snapshot may be all that is left. One that names no archive is used with a warning, since nothing shows that it is not another's.
+func TestASnapshotThatTheLogCannotPlaceIsJudgedByItsHeader(t *testing.T) {
 	t.Parallel()
-	l := newLedger(t, "a")
+	l, ctx := newLedger(t, "a"), t.Context()
 	log, a := l.logged(t, 2), open(t, l.dir)
-	must(t, l.keeperAt(t, a, log[1]).save(t.Context(), a, log[1].Number))
-	for _, missing := range []bool{false, true} {
-		if missing {
-			must(t, a.store.Remove(t.Context(), log[1].name()))
-		}
-		state, err := a.Load(t.Context(), node.End)
+	k := l.keeperAt(t, a, log[1])
+	must(t, k.save(ctx, a, log[1].Number))
+	snapshots, _, err := a.snapshots(ctx)
+	must(t, err)
+	want := func(what string, used, unplaced bool) {
+		state, err := a.Load(ctx, node.End)
 		must(t, err)
 		defer state.Close()
-		if state.Index() != log[1].Index || state.Unplaced != missing {
-			t.Errorf("it loaded index %d, and Unplaced is %v", state.Index(), state.Unplaced)
+		if (state.Index() == log[1].Index) != used || state.Unplaced != unplaced {
+			t.Errorf("%s: it loaded index %d, and Unplaced is %v", what, state.Index(), state.Unplaced)
 		}
 	}
+	saveFor := func(archive string) {
+		var file bytes.Buffer
+		must(t, k.state.WriteBackupFor(&file, archive))
+		must(t, os.WriteFile(filepath.Join(l.dir, snapshots[len(snapshots)-1].Name()), file.Bytes(), 0o600))
+	}
+	want("its own, with its log", true, false)
+	must(t, a.store.Remove(ctx, log[1].name()))
+	want("its own", true, false)
+	saveFor(a.cluster + "/another")
+	want("another's", false, false)
+	saveFor("")
+	want("an earlier release's", true, true)
 	if len(verify(t, l.dir).Flaws) == 0 {
 		t.Error("verify found no flaw")
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // place returns a *Flaw if the log contradicts a snapshot, of which it reads only the header. Otherwise it returns the hashes that
-// the log has nearby for the snapshot's last batch. Where the log has a flaw itself, the snapshot may be all that is left, and so it passes.
+// the log has nearby for the snapshot's last batch. Where the log has a flaw itself, the snapshot may be all that is left, and so it passes unless it names another archive.
 func (a *Archive) place(ctx context.Context, s Snapshot) (hashes [][16]byte, err error) {
 	hashes, err = a.locate(ctx, s)
 	if err == errUnplaced {
@@ -23,7 +23,11 @@ func (a *Archive) place(ctx context.Context, s Snapshot) (hashes [][16]byte, err
 
 var errUnplaced = errors.New("the log neither has the snapshot's last batch, nor contradicts it")
 
+// identity is what each of the archive's snapshots says in its header, unless a release before 1.4.0 saved it.
+func (a *Archive) identity() string { return a.cluster + "/" + a.id }
+
 // locate is place, but gives errUnplaced for a snapshot that passes for want of evidence.
+// The log has the first word, so a snapshot from another archive of the same cluster can stand in for a damaged one.
 func (a *Archive) locate(ctx context.Context, s Snapshot) (hashes [][16]byte, err error) {
 	var at consensus.SnapshotMeta
 	if err := a.readSnapshot(ctx, s.Name(), s, 0, func(file io.Reader) (_ Point, err error) {
@@ -32,6 +36,16 @@ func (a *Archive) locate(ctx context.Context, s Snapshot) (hashes [][16]byte, er
 	}); err != nil {
 		return nil, err
 	}
+	switch hashes, err = a.findInLog(ctx, s, at); {
+	case err != errUnplaced || at.Archive == "" || a.id == "":
+		return hashes, err
+	case at.Archive != a.identity():
+		return nil, flaw(Foreign, s.Name(), "it was saved for the archive %s, and this is %s", at.Archive, a.identity())
+	}
+	return nil, nil
+}
+
+func (a *Archive) findInLog(ctx context.Context, s Snapshot, at consensus.SnapshotMeta) (hashes [][16]byte, err error) {
 	next, err := a.segment(ctx, s.Segment)
 	if err == nil && at.Index > next.end().Index {
 		next, err = a.reach(ctx, s, at.Position)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,20 +17,11 @@ import (
 // and, since those may all be away, a note in the folder of the operator who sent it.
 // Only an operator's command turns a trace into a revocation, so that no replica's word alone ends a name.
 
-func revokedFile(credentials string) string { return filepath.Join(credentials, "revoked") }
-
 func (t *target) noteRevoked(names ...string) error {
 	if t.Credentials == "" || len(names) == 0 {
 		return nil
 	}
-	var noted cluster.Revocations
-	if err := noted.Load(revokedFile(t.Credentials)); err != nil {
-		return err
-	}
-	for _, name := range names {
-		noted.Add(name)
-	}
-	return noted.Save(revokedFile(t.Credentials))
+	return cluster.NoteRevoked(t.Credentials, names...)
 }
 
 // notedRevoked returns the names that were revoked with a folder of credentials, or with one of the same cluster beside it.
@@ -40,11 +30,11 @@ func notedRevoked(out *output, credentials string) (names []string) {
 		return nil
 	}
 	for _, folder := range cluster.FellowOperators(credentials) {
-		var noted cluster.Revocations
-		if err := noted.Load(revokedFile(folder)); err != nil {
+		noted, err := cluster.NotedRevoked(folder)
+		if err != nil {
 			out.say("Check the revoked names in `rulebook status`, since a list of them cannot be read: %v", err)
 		}
-		names = append(names, noted.Saved()...)
+		names = append(names, noted...)
 	}
 	return names
 }

@@ -70,3 +70,26 @@ func FellowOperators(folder string) []string {
 	}
 	return folders
 }
+
+// revokedFile, in an operator's folder, has the names that NoteRevoked was given.
+const revokedFile = "revoked"
+
+// NoteRevoked records in an operator's folder that some names are revoked. Several processes may do so at once.
+func NoteRevoked(folder string, names ...string) error {
+	defer lockFolder(folder, true)()
+	var noted Revocations
+	if err := noted.Load(filepath.Join(folder, revokedFile)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		noted.Add(name)
+	}
+	return noted.Save(filepath.Join(folder, revokedFile))
+}
+
+// NotedRevoked returns those names.
+func NotedRevoked(folder string) ([]string, error) {
+	var noted Revocations
+	err := noted.Load(filepath.Join(folder, revokedFile))
+	return noted.Saved(), err
+}

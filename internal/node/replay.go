@@ -243,10 +243,14 @@ func modulesInUse(c *machine.Catalog) []protocol.Hash {
 func (r *Replay) CancelSchedule() { r.machine.Unschedule() }
 
 // WriteBackup writes the state as a snapshot's file.
-func (r *Replay) WriteBackup(w io.Writer) error {
-	state := r.machine.Snapshot()
+func (r *Replay) WriteBackup(w io.Writer) error { return r.WriteBackupFor(w, "") }
+
+// WriteBackupFor is WriteBackup for a file that says which archive it belongs to.
+func (r *Replay) WriteBackupFor(w io.Writer, archive string) error {
+	state, meta := r.machine.Snapshot(), r.meta()
 	defer state.Close()
-	return storage.WriteSnapshotFile(w, r.meta(), state)
+	meta.Archive = archive
+	return storage.WriteSnapshotFile(w, meta, state)
 }
 
 func (r *Replay) meta() consensus.SnapshotMeta {

@@ -45,6 +45,6 @@ func (r *Replica) checkHistory() {
 		r.broken = true
 		r.keeper.Halt(fmt.Sprintf("an operator's override began history %s, which contradicts what this replica holds. "+
 			"Commands that were answered may be lost. Its data is untouched: list them with `rulebook lost %[2]s`, "+
-			"and then run `rulebook rejoin %[2]s`", r.historyName(other.Mark(consensus.EraOf(other.Began))), r.who.Name))
+			"and then run `rulebook rejoin %[2]s`, or stop it if it is a voter that `rulebook voters` does not list", r.historyName(other.Mark(consensus.EraOf(other.Began))), r.who.Name))
 	}
 }

@@ -12,7 +12,7 @@ Otherwise the snapshot is foreign, and a restore passes over it for an earlier o
 
 A snapshot still passes where the log cannot contradict it, since it may then be all that is left: beside a missing or damaged segment, or before a gap. `verify` fails there for the log's own flaw.
 So does a copy beyond the end of a log that only release 1.1.0 has written, which saved such copies.
-A snapshot does not name its cluster, so nothing more can be checked. A restore, an export or a feed that starts from such a one warns (`TestASnapshotThatTheLogCannotPlaceIsUsedWithAWarning`).
+A snapshot did not name its cluster [until later](snapshot-does-not-name-its-archive.md), so nothing more could be checked. A restore, an export or a feed that starts from such a one warns.
 
 **Test.** `TestASnapshotThatIsNotOfItsLogIsForeign` fails without the fix. It also checks that a true snapshot beyond the log's end is still used.
 On real processes, a snapshot that was renamed to a later segment is now named, and an export passes over it. Copies from other archives were tried only in the test.

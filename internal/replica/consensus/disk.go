@@ -89,4 +89,6 @@ type SnapshotMeta struct {
 	Unconverted uint64 `json:"unconverted"`
 	// Order is the number of the operator's order that chose this state, if one did.
 	Order uint64 `json:"order,omitempty"`
+	// Archive names the one for which an archiver saved it, if any.
+	Archive string `json:"archive,omitempty"`
 }
