@@ -88,6 +88,11 @@ func (c *upgradeCommand) nextModule(ctx context.Context, cluster *client.Client)
 	} else if d, err = describeModule(module); err != nil {
 		return nil, nil, err
 	}
+	if d.MentionsParts() && !active.description.MentionsParts() && !c.Force {
+		if err := c.checkOldClients(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	if d.MentionsParts() && !hasHadParts(ctx, cluster, active.number) {
 		warnings = append(warnings, "these are the first rules with parts, which a Go client of release 1.2.0 or earlier cannot call. Rebuild every program that uses one first")
 	}

@@ -100,7 +100,7 @@ func (a *Authority) issue(f File, name string, role Role, g Grant, promotion str
 	}
 	if role.IsReplica() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		addHosts(template, anyReplica, "localhost", "127.0.0.1", "::1")
+		addHosts(template, AnyReplica, "localhost", "127.0.0.1", "::1")
 		if r, ok := f.Find(name); ok {
 			// Tools such as curl know nothing of roles, and check the host.
 			host, _, _ := net.SplitHostPort(r.Client)

@@ -28,9 +28,9 @@ const (
 // IsReplica reports whether the role may use the peer port, and serve clients.
 func (r Role) IsReplica() bool { return r == Voter || r == Observer }
 
-// anyReplica is a host name in every replica's certificate. We dial under it,
+// AnyReplica is a host name in every replica's certificate. We dial under it,
 // so that the standard checks run whatever the address, and then check the holder.
-const anyReplica = "replica.rulebook.invalid"
+const AnyReplica = "replica.rulebook.invalid"
 
 // Member is the holder of a certificate.
 type Member struct {
@@ -121,7 +121,7 @@ func (c *Credentials) ClientTLS(replica string) *tls.Config {
 		}
 		return mustBeReplica(m)
 	})
-	config.RootCAs, config.ServerName = c.roots, anyReplica
+	config.RootCAs, config.ServerName = c.roots, AnyReplica
 	return config
 }
 

@@ -14,7 +14,7 @@ func TestAnArchiveHoldsTheLogUntilItIsRetired(t *testing.T) {
 	var as archives
 	alarms := func(at int64) string {
 		s := status.Status{Time: time.Unix(0, at)}
-		as.describe(&s, time.Minute, 0)
+		as.describe(&s, time.Minute)
 		return strings.Join(s.Alarms, "\n")
 	}
 	as.note(ArchiveReport{Name: "vault", Batch: 90, Time: 9 * second, AlarmAfter: 10 * time.Second}, 0)
@@ -38,7 +38,7 @@ func TestAnOldTroubleDoesNotHideThatAnArchiverHasGone(t *testing.T) {
 	as.note(ArchiveReport{Name: "vault", Time: 1, AlarmAfter: time.Second, Trouble: "no replica serves"}, time.Hour)
 	for silence, advised := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
 		s := status.Status{Time: time.Unix(100, 0)}
-		as.describe(&s, time.Hour+silence, 0)
+		as.describe(&s, time.Hour+silence)
 		if alarm := s.Alarms[0]; !strings.Contains(alarm, "no replica serves") || strings.Contains(alarm, "check that `rulebook archive` runs") != advised {
 			t.Errorf("after a silence of %v, the alarm is: %s", silence, alarm)
 		}
@@ -76,7 +76,8 @@ func TestAStatusSaysHowMuchOfAnArchivesBacklogTheLogLacks(t *testing.T) {
 	as := archives{{ArchiveReport: ArchiveReport{Name: "vault", Batch: 100, Time: 1}}}
 	for base, want := range map[uint64]uint64{40: 0, 100: 0, 130: 30} {
 		var s status.Status
-		if as.describe(&s, 0, base); s.Archives[0].Trimmed != want {
+		as.describe(&s, 0)
+		if as.countTrimmed(s.Archives, base); s.Archives[0].Trimmed != want {
 			t.Errorf("with a log after batch %d, got %d", base, s.Archives[0].Trimmed)
 		}
 	}

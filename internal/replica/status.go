@@ -74,6 +74,7 @@ func (r *Replica) Status() status.Status {
 		own.Seekers = append(own.Seekers, status.Child{Name: s.Name, Site: s.Site, Address: s.Client})
 	}
 	r.currentArchives().describe(&own, r.loop.Elapsed())
+	r.archives.countTrimmed(own.Archives, r.ordered.Base())
 	return own
 }
 
@@ -199,4 +200,15 @@ func scheduleAlarm(c *machine.Catalog) string {
 			"Start any voters that are down, or run `rulebook cancel`", words.Title(s.Name, s.Label), machine.LongestHold)
 	}
 	return ""
+}
+
+// countTrimmed completes the archives of a status, given the batch after which the log begins.
+func (as archives) countTrimmed(shown []status.Archive, base uint64) {
+	for _, a := range as {
+		for i := range shown {
+			if shown[i].Name == a.Name && shown[i].By == a.By {
+				shown[i].Trimmed = base - min(base, a.Batch)
+			}
+		}
+	}
 }
