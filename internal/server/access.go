@@ -43,6 +43,8 @@ func rpcNeed(method string) need {
 	case api.Rulebook_Status_FullMethodName, api.Rulebook_Versions_FullMethodName, api.Rulebook_Progress_FullMethodName,
 		api.Rulebook_Tables_FullMethodName, api.Rulebook_Timers_FullMethodName, api.Rulebook_Jobs_FullMethodName:
 		return needStatus
+	case api.Rulebook_Outlet_FullMethodName: // which then asks for what the kind of outlet needs
+		return needMember
 	case api.Rulebook_Feed_FullMethodName:
 		return needFeed
 	case api.Rulebook_ReadReleased_FullMethodName, api.Rulebook_Backup_FullMethodName:

@@ -43,3 +43,14 @@ func (s *Server) QueueRoom() int { return s.queue.Connection("", "").Bytes() }
 
 // BeginToStop does the first step of Stop.
 func (s *Server) BeginToStop() { s.stop() }
+
+// RPCs returns the full names of all the gRPC methods that it serves, by their short ones.
+func (s *Server) RPCs() map[string][]string {
+	methods := map[string][]string{}
+	for name, service := range s.grpc.GetServiceInfo() {
+		for _, m := range service.Methods {
+			methods[m.Name] = append(methods[m.Name], "/"+name+"/"+m.Name)
+		}
+	}
+	return methods
+}

@@ -9,6 +9,9 @@ import (
 )
 
 func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*api.PositionReply, error) {
+	if from := connOf(ctx); request.Claim > 1 && len(from.grant.Methods) == 0 { // a claim takes room among the receipts
+		return nil, grpcError(refuse(api.CodeForbidden, "%s may not run a file of calls: its credentials may %v", from.member.Name, from.grant))
+	}
 	ping := machine.Command{Kind: machine.Ping, Sequence: max(request.Claim, 1), By: connOf(ctx).member.Name}
 	if refusal := identify(&ping, &api.Command{Id: request.Id, Deadline: s.backend.Now().Add(api.DefaultLife).UnixNano()}); refusal != nil {
 		return nil, grpcError(refusal)
