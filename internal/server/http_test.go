@@ -141,7 +141,9 @@ func TestHTTPAcrossAnUpgrade(t *testing.T) {
 	late.want(t, `503 ..."retryable":true,"unknown":false`, "POST /v1/call/new", pay)
 	late.want(t, `503 `, "GET /v1/versions", "")
 	late.want(t, `200 `, "GET /livez", "")
-	late.want(t, `503 ...reaches only 1 of 3`, "GET /readyz", "")
+	servertest.Eventually(t, "it misses both of the others, which fall silent a tick apart", func() bool {
+		return strings.Contains(late.want(t, `503 `, "GET /readyz", ""), "reaches only 1 of 3")
+	})
 	cluster.Replicas[2].Peers.Open()
 	var again string
 	servertest.Eventually(t, "the replica is back", func() bool {
