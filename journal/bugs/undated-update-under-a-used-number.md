@@ -6,8 +6,8 @@
 
 **Cause.** Only a date could tell a request from the one that had run.
 
-**Fix.** [Traces](../what-an-account-remembers.md) have a digest of the amounts. Another digest gets `number_reused`, and an undated request whose trace has gone gets `too_late`.
+**Fix.** [Traces](../what-an-account-remembers.md) have a digest of the amounts. Another digest gets `number_reused`, and a request whose trace has gone gets `too_late`.
 
 **Test.** `TestAnUndatedUpdateUnderAUsedNumberIsChargedOrRefused`.
 
-**Cost.** A true undated copy that is over an hour late may get 5012 in place of 2001.
+**Cost.** A true copy that is over an hour late may get 5012 in place of 2001.

@@ -152,3 +152,21 @@ func TestTheFirstTermsStayUntilTheyAreReplaced(t *testing.T) {
 		book.Call("balance", key).OK(`{"balance": 8}`)
 	}
 }
+
+func TestAUsedNumberIsDeclinedWhateverTheClockSays(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		for _, later := range []uint32{1, 365} {
+			n := newNetwork(t)
+			r := n.request("initial", 7, 0, seconds(55, 0))
+			r.Made -= 270
+			n.send(r).OK(nil)
+			if n.wait(365 * time.Second); busy {
+				n.bustle()
+			}
+			r.Made += later
+			if got := n.send(r); got.Reason != "number_reused" && got.Reason != "too_late" {
+				t.Errorf("one that is dated %d s later got %s %s", later, got.Outcome, got.Reason)
+			}
+		}
+	}
+}

@@ -37,7 +37,7 @@ func (a *account) recall() {
 		return
 	}
 	memo := &a.Remainders[0]
-	p.eventTraces, p.caller = int(memo.Latest), memo.Missing
+	p.eventTraces, p.caller, p.adopted = int(memo.Latest), memo.Missing, memo.Prior
 	for i := 1; i < len(a.Remainders); i++ {
 		row := &a.Remainders[i]
 		*lists[row.Missing] = append(*lists[row.Missing], span{row.Prior - row.Latest, row.Prior})
@@ -47,7 +47,7 @@ func (a *account) recall() {
 // memorize stores it.
 func (a *account) memorize() {
 	p := a.past
-	rows := append(sdk.Slice[Session](1+3*mostSpans), Session{ID: memoID, Spare: *a.spare(), Latest: uint32(p.eventTraces), Missing: p.caller})
+	rows := append(sdk.Slice[Session](1+3*mostSpans), Session{ID: memoID, Spare: *a.spare(), Latest: uint32(p.eventTraces), Missing: p.caller, Prior: p.adopted})
 	for i, list := range p.lists() {
 		for _, s := range *list {
 			rows = append(rows, Session{Missing: uint64(i), Latest: s.to - s.from, Prior: s.to})
@@ -88,5 +88,6 @@ func (a *account) adopt() {
 	}
 	if a.Dated > 0 {
 		p.requests = append(p.requests, span{0, a.Dated})
+		p.adopted = min(a.Dated, uint32(a.now+clockLead))
 	}
 }

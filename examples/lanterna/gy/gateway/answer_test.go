@@ -87,6 +87,7 @@ func TestAnEventThatCannotBeRatedPaysNothing(t *testing.T) {
 
 func TestARequestForQuotaNeverGetsABare2001(t *testing.T) {
 	s := newSession(t, credit.IMS, 1_000_000)
+	s.later = uint32(s.book.Now().Unix() - noon.Unix())
 	s.send(credit.Initial, 0, entry(wants(10)))
 	s.send(credit.Update, 1, entry(used(10), wants(10)))
 	s.expect([]uint32{2001, 2001}, credit.Termination, 3, entry(used(1), wants(10)))
