@@ -7,10 +7,10 @@ func TestAReusedNumberIsNoRepeat(t *testing.T) {
 	s.do(dated(noon, cc("initial", 1, 0)), dated(noon, cc("update", 1, 2)))
 	for _, number := range []uint32{0, 2} {
 		s.declines(cc("termination", 1, number), "number_reused")
-		s.declines(dated(noon+121, cc("update", 1, number)), "number_reused")
+		s.declines(dated(noon+1, cc("update", 1, number)), "number_reused")
 	}
-	s.declines(dated(noon+120, cc("update", 1, 0)), "repeated")
-	s.do(dated(noon+120, cc("update", 1, 2)), dated(noon+121, cc("update", 1, 1)), cc("termination", 1, 3), cc("termination", 1, 3))
+	s.declines(dated(noon, cc("update", 1, 0)), "repeated")
+	s.do(dated(noon, cc("update", 1, 2)), dated(noon+1, cc("update", 1, 1)), cc("termination", 1, 3), cc("termination", 1, 3))
 }
 
 func TestACopyFromAnotherCallerIsNotChargedAgain(t *testing.T) {
