@@ -173,6 +173,12 @@ const (
 	AnswersOutlastSnapshots Behaviour = 5
 )
 
+// Level 5: quotas.
+const (
+	// HoardsGiveWay keeps a revoked name's long-lived receipts from counting against other callers.
+	HoardsGiveWay Behaviour = 5
+)
+
 // Level 5: upgrades.
 const (
 	// RehearsalsFollowFurther has a replay's calls catch up and use stuck keys as real ones do, and a forecast count keys and not bytes.
