@@ -50,6 +50,7 @@ type Loop struct {
 	tickedAt     time.Duration
 	wakingUntil  int // tick: see JustWoke
 	gap, delay   time.Duration
+	stood        time.Duration // until the last tick
 }
 
 // New returns a loop whose slack never wears off below leastSlack ticks.
@@ -60,6 +61,7 @@ func New(host Host, log *slog.Logger, leastSlack int) *Loop {
 // Tick counts one tick, and returns the time since the last.
 func (l *Loop) Tick() (gap time.Duration) {
 	now := l.Elapsed()
+	l.stood = l.Stood()
 	gap, l.tickedAt = now-l.tickedAt, now
 	if l.delay -= l.delay / mostSlack; l.ticks > 0 {
 		l.gap, l.delay = gap, max(l.delay, min(gap, Late)-consensus.TickInterval)
@@ -80,6 +82,9 @@ func (l *Loop) Ticks() int { return l.ticks }
 
 // JustWoke reports whether this process has stood still, so that a packet which it reads now may be a lease old.
 func (l *Loop) JustWoke() bool { return l.Elapsed()-l.tickedAt >= longStall || l.ticks < l.wakingUntil }
+
+// Stood returns for how long its ticks have been overdue, in all.
+func (l *Loop) Stood() time.Duration { return l.stood + max(l.Elapsed()-l.tickedAt-Late, 0) }
 
 // Gap returns the time between the last two.
 func (l *Loop) Gap() time.Duration { return l.gap }
