@@ -181,7 +181,7 @@ func (p *Plan) judgeGrowth() {
 	case after.Full():
 		p.block(OverQuota, grows, before.Percent(), after.Percent())
 	case q.Ceiling > 0 && q.After > q.Ceiling:
-		p.block(OverQuota, "the records would grow to %s bytes, and the voters' disks have room for %s. Give them more first", words.Count(q.After), words.Count(q.Ceiling))
+		p.block(OverQuota, "the records would grow to %s bytes, and the voters' memory and disks have room for %s. Give them more first", words.Count(q.After), words.Count(q.Ceiling))
 	case q.Overfills != "":
 		p.block(OverQuota, "the records would grow to %s bytes, which would fill the memory of %s. Give it more first", words.Count(q.After), q.Overfills)
 	case after.Alarm() != "":

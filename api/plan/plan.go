@@ -129,7 +129,7 @@ type Quota struct {
 	Limit  int64 `json:"limit"`
 	Before int64 `json:"before"`
 	After  int64 `json:"after"`
-	// Ceiling, unless it is 0, is as much as the voters' disks have room for.
+	// Ceiling, unless it is 0, is as much as the voters' memory and disks have room for.
 	Ceiling int64 `json:"ceiling,omitempty"`
 	// Overfills names a replica that rehearsed, and whose memory After would fill before the quota did.
 	Overfills string `json:"overfills,omitempty"`
