@@ -108,6 +108,13 @@ func (u *upgrade) rehearse(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if accounts[0].Records.Converts {
+		for _, disk := range u.client.disksOf(ctx, g.candidates) {
+			for _, account := range accounts {
+				account.MustFit(disk)
+			}
+		}
+	}
 	plan := g.judge(accounts)
 	if terms := u.options.Probation; plan.NoWayBack != "" && (terms == nil || terms.Window > 0) {
 		return nil, &Error{Code: protocol.CannotRollBack, Message: protocol.NoWayBack(plan.Active.Version, plan.NoWayBack)}
@@ -346,6 +353,23 @@ func (r *rehearser) receive() (*api.RehearsalReport, error) {
 		err = errors.New("it fell silent")
 	}
 	return report, err
+}
+
+// disksOf returns those of the replicas that answer promptly. The others' are zero.
+func (c *Client) disksOf(ctx context.Context, replicas []Replica) []status.Disk {
+	ctx, cancel := context.WithTimeout(ctx, postWithin)
+	defer cancel()
+	disks := make([]status.Disk, len(replicas))
+	var all sync.WaitGroup
+	for i, r := range replicas {
+		all.Go(func() {
+			if own, err := c.Status(ctx, r.Name); err == nil {
+				disks[i] = own.Disk
+			}
+		})
+	}
+	all.Wait()
+	return disks
 }
 
 // post leaves the plan at every replica that takes it promptly, for people to look at.

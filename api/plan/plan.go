@@ -129,9 +129,11 @@ type Quota struct {
 	Limit  int64 `json:"limit"`
 	Before int64 `json:"before"`
 	After  int64 `json:"after"`
+	// Ample is the room with which the old rows are kept unasked: twice what the records would then take.
+	Ample int64 `json:"ample,omitempty"`
 	// Ceiling, unless it is 0, is as much as the voters' memory and disks have room for.
 	Ceiling int64 `json:"ceiling,omitempty"`
-	// Overfills names a replica that rehearsed, and whose memory After would fill before the quota did.
+	// Overfills names a voter whose memory After would fill before the quota did.
 	Overfills string `json:"overfills,omitempty"`
 }
 

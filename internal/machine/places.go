@@ -79,13 +79,15 @@ func (u *upgrades) timerCode(id uint8, place uint32, oldLayout bool) uint32 {
 
 // findRepairs derives, from the versions, what a registry knows of repairs beside the latest.
 func (u *upgrades) findRepairs(r *Registry) {
-	r.repairDropped, r.oldLayoutRepair = u.rolledBack(r.repair), 0
+	// Level 4 let the layout change over the timers of a repair that was rolled back. No other repair can read those, so they keep its code.
+	dropped := func(repair uint32) bool { return u.rolledBack(repair) && (repair != r.movedTo || repair > r.Converted) }
+	r.repairDropped, r.oldLayoutRepair = dropped(r.repair), 0
 	for _, v := range u.versions[:r.Converted] {
 		if v.Repair {
 			r.oldLayoutRepair = v.Number
 		}
 	}
-	r.oldHoldEnded = r.repair > r.Converted && u.rolledBack(r.oldLayoutRepair)
+	r.oldHoldEnded = r.repair > r.Converted && dropped(r.oldLayoutRepair)
 }
 
 // converting reports whether the entries that await the running pass are in an old layout.

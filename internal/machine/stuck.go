@@ -59,10 +59,11 @@ func (u *upgrades) convertsOnlyTheRecord() bool {
 	return !others && len(u.versions[u.migration.Version-1].Description.Events) == 0
 }
 
-// ownAllConverted reports whether the rows of some tables own every row and timer that the running conversion could make.
+// ownAllConverted reports whether the rows of some tables own every row and timer that the running conversion could make,
+// or that the call could go on to read.
 func (u *upgrades) ownAllConverted(tables []uint8) bool {
 	r := u.registry
-	return !slices.ContainsFunc(r.bindings[u.migration.Version-1].tables, func(id uint8) bool {
+	return !slices.ContainsFunc(slices.Concat(r.bindings[u.migration.Version-1].tables, r.bindings[u.active().Number-1].tables), func(id uint8) bool {
 		return !slices.Contains(tables, r.Tables[id].Owner)
 	})
 }

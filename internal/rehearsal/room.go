@@ -39,6 +39,7 @@ func (j *job) roomToKeep(sum *tally) bool {
 	now := j.room(0).Before
 	kept := now + keptRowBytes*int64(found.Total)*int64(len(found.Tables))
 	doubled := j.room(2*(max(found.Quota.After, now)+kept) - now)
+	found.Quota.Ample = doubled.After
 	fits := doubled.After <= doubled.Limit && (doubled.Ceiling == 0 || doubled.After <= doubled.Ceiling) && doubled.Overfills == ""
 	return fits && sum.crowded == 0
 }

@@ -94,7 +94,7 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 		}
 		account, err = run(participant, stream, request, participant.DryRun)
 	} else {
-		account, err = rehearseModule(participant, stream, request, d.Module, index)
+		account, err = s.rehearseModule(participant, stream, request, d.Module, index)
 	}
 	if err != nil {
 		return err
@@ -106,7 +106,7 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	return stream.Send(&api.RehearsalReport{Plan: &api.Plan{Json: string(text)}})
 }
 
-func rehearseModule(participant *rehearsal.Participant, stream rehearsalStream, request rehearsal.Request, module string, index uint64) (*plan.Plan, error) {
+func (s *service) rehearseModule(participant *rehearsal.Participant, stream rehearsalStream, request rehearsal.Request, module string, index uint64) (*plan.Plan, error) {
 	var refusal *api.Refusal
 	if request.Module, refusal = parseModule(module); refusal != nil {
 		return nil, refusal
@@ -115,6 +115,7 @@ func rehearseModule(participant *rehearsal.Participant, stream rehearsalStream, 
 	if err != nil {
 		return nil, err
 	}
+	account.MustFit(s.backend.Status().Disk)
 	judgesAll := len(metadata.ValueFromIncomingContext(stream.Context(), plan.FormHeader)) > 0
 	if finding := plan.Overlooked(account); !judgesAll && finding != "" {
 		detail := fmt.Sprintf("the rehearsal found what this caller cannot show: %s. Repeat it with a rulebook of release 1.3.0 or later", finding)
