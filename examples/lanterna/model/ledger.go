@@ -52,7 +52,7 @@ type activation struct {
 // New returns an empty ledger on v1.
 func New() *Ledger {
 	l := &Ledger{version: Version{Number: 1}, opened: map[string]*account{}, pages: map[uint64]*page{}}
-	l.sims = sims{byIMSI: map[string]sim{}, seeded: map[uint64]uint64{}, forget: map[string]int64{}, last: map[string]string{}}
+	l.sims = sims{byIMSI: map[string]sim{}, seeded: map[uint64]uint64{}, forget: map[string]int64{}, former: map[string]string{}}
 	l.nextDue.Store(never)
 	return l
 }

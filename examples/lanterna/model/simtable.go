@@ -22,8 +22,8 @@ type sims struct {
 	mu     sync.Mutex
 	byIMSI map[string]sim
 	seeded map[uint64]uint64 // original SIMs in use, which may be one for every account: its number, by imsiKey
-	last   map[string]string // holders
 	forget map[string]int64  // the timers that are set
+	former map[string]string // the last holders
 }
 
 // imsiKey is a valid IMSI as a number, behind a 1 that keeps its leading zeros. No other string has that key.
@@ -57,6 +57,22 @@ func (all *sims) put(imsi string, s sim, forget int64) {
 	}
 }
 
+// withdraw removes an IMSI's SIM, whose account becomes the last holder.
+func (all *sims) withdraw(imsi string) {
+	s, _ := all.get(imsi)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.remove(imsi)
+	all.former[imsi] = s.account
+}
+
+// lastHolder returns the account of the SIM that was last withdrawn from an IMSI, or "".
+func (all *sims) lastHolder(imsi string) string {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.former[imsi]
+}
+
 // remove and the methods below need the table to themselves.
 func (all *sims) remove(imsi string) {
 	delete(all.byIMSI, imsi)
@@ -73,10 +89,11 @@ func (all *sims) nextDue() int64 {
 }
 
 func (all *sims) copyTo(c *sims) {
-	c.last = maps.Clone(all.last)
 	c.byIMSI, c.seeded, c.forget = maps.Clone(all.byIMSI), maps.Clone(all.seeded), maps.Clone(all.forget)
+	c.former = maps.Clone(all.former)
 }
 
 func (all *sims) equal(other *sims) bool {
-	return maps.Equal(all.byIMSI, other.byIMSI) && maps.Equal(all.seeded, other.seeded) && maps.Equal(all.forget, other.forget) && maps.Equal(all.last, other.last)
+	return maps.Equal(all.byIMSI, other.byIMSI) && maps.Equal(all.seeded, other.seeded) && maps.Equal(all.forget, other.forget) &&
+		maps.Equal(all.former, other.former)
 }
