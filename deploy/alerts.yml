@@ -52,10 +52,16 @@ groups:
         annotations: {summary: "The quota of {{ $labels.quota }} is {{ $value | humanizePercentage }} full. Raise it with `rulebook quotas`, before calls are refused."}
 
       - alert: RulebookDiskShort
-        expr: rulebook_disk_needed_bytes / rulebook_disk_room_bytes >= 0.8
+        expr: rulebook_disk_needed_bytes / rulebook_disk_room_bytes >= 0.8 or rulebook_disk_needed_uncompressed_bytes / rulebook_disk_room_bytes >= 0.94
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} needs {{ $value | humanizePercentage }} of its room on the disk. Enlarge the volume, before new records are refused at 90%."}
+
+      - alert: RulebookOutgrowingMemory
+        expr: max(rulebook_outgrowing_memory) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The state needs over 80% of a voter's memory, and new records are refused from 90%. `rulebook status` says which voter."}
 
       - alert: RulebookMemoryShort
         # It looks back, since a replica that was killed is no longer scraped.

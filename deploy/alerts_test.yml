@@ -18,6 +18,18 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="RulebookMemoryShort"}', value: 1}]
 
+  - name: the guards on memory and on overwrites are about to refuse new records
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_outgrowing_memory{instance="a1"}', values: 0x2 1x3}
+      - {series: 'rulebook_disk_needed_uncompressed_bytes{instance="a1"}', values: 93x2 94x3}
+      - {series: 'rulebook_disk_room_bytes{instance="a1"}', values: 100x6}
+    promql_expr_test:
+      - {eval_time: 2m, expr: 'ALERTS{alertname=~"RulebookDiskShort|RulebookOutgrowingMemory"}', exp_samples: []}
+      - eval_time: 5m
+        expr: count(ALERTS{alertstate="firing", severity="page", alertname=~"RulebookDiskShort|RulebookOutgrowingMemory"})
+        exp_samples: [{labels: '{}', value: 2}]
+
   - name: a site is lost, and then the rest
     interval: 1m
     input_series:

@@ -69,11 +69,32 @@ func (d Disk) Needed() int64 { return d.roomFor(d.likelySnapshot()) + d.forPromi
 // spare returns what is left over of some percentage of its room, however the growth compresses. It may be negative.
 func (d Disk) spare(percent int64) int64 { return d.Room()*percent/100 - d.roomFor(d.NextSnapshot()) }
 
-// neededUncompressed is the least room with which the replica could go on, if nothing could be compressed.
-func (d Disk) neededUncompressed() int64 { return d.roomFor(d.Uncompressed) - d.Stretch() }
+// NeededUncompressed is the least room with which the replica could go on, if overwrites left nothing to compress.
+func (d Disk) NeededUncompressed() int64 {
+	return d.roomFor(d.Uncompressed) - d.Stretch() + min(d.saved(), d.Slack())
+}
+
+// saved is what compression spares the next snapshot, beyond what is allowed for its growth.
+func (d Disk) saved() int64 { return max(d.Uncompressed-d.NextSnapshot()-d.Growth, 0) }
+
+// forOverwrites is the room that the log leaves free for that, unless it could not fit anyway.
+func (d Disk) forOverwrites() int64 {
+	if d.spareUncompressed(100) < -d.Stretch() {
+		return 0
+	}
+	return d.saved()
+}
+
+// spareBesidePromise is spare, less what an absent archiver's log must find free.
+func (d Disk) spareBesidePromise(percent int64) int64 {
+	if d.Promised == 0 {
+		return d.spare(percent)
+	}
+	return d.spare(percent) - d.forPromise() - d.forOverwrites()
+}
 
 func (d Disk) spareUncompressed(percent int64) int64 {
-	return d.Room()*percent/100 - d.neededUncompressed()
+	return d.Room()*percent/100 - d.NeededUncompressed()
 }
 
 // Promising returns the disk as it is once archives are promised so much log. A volume that could never hold that promises none.
@@ -89,7 +110,7 @@ func leastVolumeFor(log int64) int64 { return log + log/4 }
 // WhyNoArchive is empty if the disk can promise a new archive so much log.
 func (d Disk) WhyNoArchive(log int64) string {
 	d.Promised = log
-	needed := (d.roomFor(d.NextSnapshot()) + d.forPromise()) * 100 / diskFull
+	needed := (d.roomFor(d.NextSnapshot()) + d.forPromise() + d.forOverwrites()) * 100 / diskFull
 	if d.Total == 0 || d.Room() >= needed && d.Total >= leastVolumeFor(log) {
 		return ""
 	}
@@ -107,14 +128,14 @@ func (d Disk) SnapshotFits() bool { return d.Free+d.Reserve >= d.NextSnapshot()+
 func (d Disk) Percent() int64 { return 100 * d.Needed() / max(d.Room(), 1) }
 
 // LogFits returns how long the log may be when a snapshot begins.
-func (d Disk) LogFits() int64 { return max(d.spare(100)+d.Stretch(), 0) }
+func (d Disk) LogFits() int64 { return max(d.spare(100)-d.forOverwrites()+d.Stretch(), 0) }
 
 // LogToSpare returns how long it may be, and leave a part of the room to whatever else needs it.
-func (d Disk) LogToSpare() int64 { return max(d.spare(diskFull)+2*d.Stretch(), 0) }
+func (d Disk) LogToSpare() int64 { return min(max(d.spare(diskFull)+2*d.Stretch(), 0), d.LogFits()) }
 
 // ForNewRecords returns by how much the state may grow until new records are refused. It may be negative.
 func (d Disk) ForNewRecords() int64 {
-	return min(d.spare(diskFull)-d.forPromise(), d.spareUncompressed(uncompressedFull)) / 2
+	return min(d.spareBesidePromise(diskFull), d.spareUncompressed(uncompressedFull)) / 2
 }
 
 // ForGrowth returns by how much it may grow at all, which leaves the log only one stretch. It also keeps
@@ -173,9 +194,11 @@ func (d Disk) Alarm() string {
 	case d.short():
 	case d.spare(diskLastWarning) < d.forPromise():
 		consequence += fmt.Sprintf(", and for that the newest %d MiB of the state count uncompressed, until a snapshot holds them", d.Growth/mib)
+	case d.spareBesidePromise(diskLastWarning) < 0:
+		consequence += fmt.Sprintf(", and for that %d MiB more count, in case the records are overwritten with data that does not compress", d.saved()/mib)
 	case d.spareUncompressed(uncompressedAlarm) < 0:
 		consequence = fmt.Sprintf("But they need %d MiB, or %d%%, if the records are overwritten with data that does not compress, and new records are refused once that is %d%%",
-			d.neededUncompressed()/mib, 100*d.neededUncompressed()/max(d.Room(), 1), uncompressedFull)
+			d.NeededUncompressed()/mib, 100*d.NeededUncompressed()/max(d.Room(), 1), uncompressedFull)
 	case d.Free >= min(d.Total/20, 512*mib):
 		return ""
 	}

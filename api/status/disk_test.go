@@ -78,7 +78,9 @@ func TestAStateThatCompressesWellIsAdmittedOnlyIfItNeedNot(t *testing.T) {
 		if d := growUntil(func(d Disk) bool { return d.ForNewRecords() <= 0 }); d.ForGrowth() <= 0 {
 			t.Errorf("%+v refuses charges with the new records", d)
 		}
-		growUntil(func(d Disk) bool { return d.ForGrowth() <= 0 })
+		if d := growUntil(func(d Disk) bool { return d.ForGrowth() <= 0 }); d.Snapshot+state+max(d.LogFits(), d.LogToSpare())+d.Stretch()+d.Slack() > room {
+			t.Errorf("%+v lets the log take the room of its next snapshot", d)
+		}
 		if d := holding(state, state); d.Outgrown() || d.Exhausted() || !d.SnapshotFits() {
 			t.Errorf("once it is overwritten, the state does not fit %+v", d)
 		}
@@ -104,5 +106,15 @@ func TestTheAlarmDoesNotWaitForTheNextSnapshot(t *testing.T) {
 	}
 	if d.Percent() != diskAlarm {
 		t.Errorf("it came at %d%%", d.Percent())
+	}
+}
+
+func TestAnArchivesLogFitsBesideOverwrites(t *testing.T) {
+	d := Disk{Total: 6 * gib, Free: 6*gib - mib, Snapshot: mib}.Promising(4 * gib)
+	for d.ForNewRecords() > 0 {
+		d.State, d.Uncompressed = d.State+mib, d.Uncompressed+mib
+	}
+	if d.Alarm() == "" || d.ForGrowth() <= 0 || d.Uncompressed+d.Promised+d.Stretch() > d.Room() {
+		t.Errorf("new records are refused from %+v, with the alarm %q", d, d.Alarm())
 	}
 }

@@ -111,10 +111,14 @@ func (m Machine) ForOther(quotas []Quota) int64 {
 // Shortage says how near the state is to filling a machine. The alarm is empty while there is room, and
 // whenever the quotas fit the machine, since they then have their own.
 func (m Machine) Shortage(quotas []Quota) (alarm string, full bool) {
-	if m.Memory == 0 || len(quotas) == 0 || m.Fits(quotas) {
+	records, receipts, long := Each(quotas)
+	records.Limit = max(records.Limit, records.Used) // Lowering a quota discards nothing.
+	for _, q := range []*Quota{&receipts, &long} {
+		q.Limit = max(q.Limit, q.Used*Overdraft/(Overdraft+1))
+	}
+	if m.Memory == 0 || len(quotas) == 0 || m.Fits([]Quota{records, receipts, long}) {
 		return "", false
 	}
-	records, receipts, long := Each(quotas)
 	percent := int(-100 * m.spare(0, records.Used, receipts.Used, long.Used) / float64(m.Memory))
 	if percent < memoryAlarm {
 		return "", false
@@ -124,7 +128,7 @@ func (m Machine) Shortage(quotas []Quota) (alarm string, full bool) {
 		consequence = fmt.Sprintf("and new records are refused from %d%%", MemoryFull)
 	}
 	if m.Other > m.usualOther() {
-		consequence += fmt.Sprintf(". Modules, jobs and revoked callers' receipts, which no quota counts, take %d MiB", m.Other>>20)
+		consequence += fmt.Sprintf(". Modules and jobs, which no quota counts, take %d MiB", m.Other>>20)
 	}
 	return fmt.Sprintf("the state needs %d%% of the %d MiB of memory that voter %s has, %s. From %d%% no call may add bytes. Give it more, or set quotas that fit it with `rulebook quotas`",
 		percent, m.Memory>>20, m.Voter, consequence, MemoryLast), full

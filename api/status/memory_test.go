@@ -62,3 +62,14 @@ func TestDerivedQuotasHinderNoRaiseOfReceipts(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuotaBelowWhatIsHeldDoesNotLiftTheGuard(t *testing.T) {
+	quotas := []Quota{{Records, 2500 * mib, 512 * mib}, {Receipts, 0, 2 * gib}, {LongReceipts, 0, mib}}
+	if _, full := (Machine{Memory: 4 * gib}).Shortage(quotas); !full {
+		t.Error("the receipts may take memory that the records have")
+	}
+	quotas[1].Limit = 64 * mib
+	if alarm, _ := (Machine{Memory: 4 * gib}).Shortage(quotas); alarm != "" {
+		t.Errorf("with room for all that may be added, the alarm is %q", alarm)
+	}
+}

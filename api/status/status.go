@@ -100,6 +100,8 @@ type Status struct {
 	MemoryUse MemoryUse         `json:"memory_use,omitzero"`
 	Disk      Disk              `json:"disk,omitzero"`
 	Snapshot  *Snapshot         `json:"snapshot"`
+	// OutgrowingMemory says that the state nears the smallest voter's memory, under quotas that do not fit it.
+	OutgrowingMemory bool `json:"outgrowing_memory,omitempty"`
 
 	// Probation is the active version's, while it runs or if it has failed.
 	Probation *protocol.Probation `json:"probation"`

@@ -147,7 +147,6 @@ type Usage struct {
 	Receipts         uint64
 	ReceiptBytes     uint64         // in all
 	LongReceiptBytes uint64         // of those, the long-lived receipts'
-	BeyondQuota      uint64         // of those, what revoked names hold past the quota
 	Probation        protocol.Tally // so far, if the active version is on probation
 }
 

@@ -48,12 +48,3 @@ func (m *Machine) hasRoomBesideHoards(private ID) bool {
 	held := int64(m.receipts.Bytes(kept.Long) - m.waived())
 	return held < capped(u.limits.LongReceiptBytes+int64(m.hoarded(owners)), u.ceiling.LongReceipts)
 }
-
-// beyondQuota returns how many of the bytes that the long-lived receipts count are past their quota, because hoards gave way.
-func (m *Machine) beyondQuota(long uint64) uint64 {
-	quota := uint64(m.upgrades.limits.LongReceiptBytes)
-	if long <= quota {
-		return 0
-	}
-	return min(long-quota, m.hoarded(m.hoarders()))
-}

@@ -45,6 +45,8 @@ var readings = []struct {
 	{"archives", gauge, "The archives that an archiver has reported on, and no operator has retired.", func(s *status.Status) uint64 { return uint64(len(s.Archives)) }},
 	{"disk_room_bytes", gauge, "What it can use of its volume: its snapshot, its log and the free space.", func(s *status.Status) uint64 { return uint64(s.Disk.Room()) }},
 	{"disk_needed_bytes", gauge, "The room that it needs for two snapshots and the least log.", func(s *status.Status) uint64 { return uint64(s.Disk.Needed()) }},
+	{"disk_needed_uncompressed_bytes", gauge, "The least room that it would need, if its records did not compress.", func(s *status.Status) uint64 { return uint64(s.Disk.NeededUncompressed()) }},
+	{"outgrowing_memory", gauge, "1 while the state nears the smallest voter's memory, under quotas that do not fit it.", func(s *status.Status) uint64 { return flag(s.OutgrowingMemory) }},
 	{"memory_used_bytes", gauge, "What is in use of its machine, or of its fullest control group, without the cache.", func(s *status.Status) uint64 { return uint64(s.MemoryUse.Used) }},
 	{"memory_limit_bytes", gauge, "What that machine or group allows.", func(s *status.Status) uint64 { return uint64(s.MemoryUse.Limit) }},
 	{"snapshot_index", gauge, "The last command in its snapshot.", func(s *status.Status) uint64 { return orZero(s.Snapshot).Index }},

@@ -13,7 +13,7 @@ import (
 
 // holding adds to a voter's machine what the state has beside its quotas.
 func (r *Replica) holding(m status.Machine) status.Machine {
-	m.Other = r.keeper.CatalogBytes() + int64(r.applier.Shown().Usage.BeyondQuota)
+	m.Other = r.keeper.CatalogBytes()
 	return m
 }
 

@@ -25,7 +25,7 @@ func (r *Replica) Status() status.Status {
 		Release: release.Version, Levels: release.Levels(), Level: r.level, Voters: r.File.Voters(), Withdrawn: r.broken,
 		Index: s.Command, Time: r.Now().UTC(),
 		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy, Memory: r.Memory,
-		Disk: r.keeper.Space(), MemoryUse: r.memoryUse,
+		Disk: r.keeper.Space(), MemoryUse: r.memoryUse, OutgrowingMemory: r.advice.Room().MemoryAlarm != "",
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),
 	}
 	own.Overridden = len(history.Kept) > 0 || cluster.IsRestored(r.File.ID)

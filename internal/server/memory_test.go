@@ -64,6 +64,9 @@ func TestTheStateNeverOutgrowsItsMachines(t *testing.T) {
 		caller.want(t, `503 ..."memory_full"`, "POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", "another", "Idempotency-Lifetime", "3600")
 		caller.want(t, `200 ..."balance":0`, "POST /v1/call/get", `{"account": "a"}`)
 	}
+	if !c.Replicas[0].Node.Status().OutgrowingMemory {
+		t.Error("no alert would fire")
+	}
 	var used int64
 	for _, q := range c.Replicas[0].Node.Status().Quotas {
 		used += q.Used
@@ -73,7 +76,7 @@ func TestTheStateNeverOutgrowsItsMachines(t *testing.T) {
 	}
 
 	// Quotas that fit take over, and refuse only what would add to them.
-	fitting := &api.SetQuotasRequest{RecordBytes: 1 << 20, ReceiptBytes: 1 << 20, LongReceiptBytes: 8 << 20}
+	fitting := &api.SetQuotasRequest{RecordBytes: 64 << 10, ReceiptBytes: 64 << 10, LongReceiptBytes: 8 << 20}
 	_, err := api.NewRulebookClient(dial(t, c, "operator")).SetQuotas(t.Context(), fitting)
 	must(t, err)
 	awaitWrites(t, caller)

@@ -15,6 +15,9 @@
 | Go by the uncompressed size alone, at 80% and 90% | Simplest, but a disk that follows the documented formula would be at 90% |
 | Both sums, with later thresholds for the uncompressed | Built. It needs no level, and nothing in a command's way |
 
+**A first fix fell short.** It bounded the state, and the reproduction passed, since that asks only that some call is answered. With four rounds of overwrites, voters still halted in three runs of three:
+the log that a replica kept was sized by the compressed snapshot, and so took the room. The log now leaves that room free too.
+
 **Tests.** `TestAStateThatCompressesWellIsAdmittedOnlyIfItNeedNot` fails without the fix, at 300 MiB and at the four advised sizes. `TestTheAdvisedDisksRaiseNoAlarm` and `TestTheDiskAllowsForAllThatASnapshotHoldsUncompressed` guard the other side. The reproduction on real volumes passes.
 
 **Cost.** A state that compresses very well needs a larger disk than before: about 2.2 times its size, where its memory is 1.5 times. One that is already beyond that gets an alarm and no new records. Its charges go on, and overwrites can still fill its disks until they are enlarged.
