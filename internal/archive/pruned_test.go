@@ -44,6 +44,22 @@ func TestALoadListsAgainIfItsSnapshotIsPruned(t *testing.T) {
 	}
 }
 
+// A store that is full has no room for another.
+func TestAShorterKeepPrunesWithoutANewSnapshot(t *testing.T) {
+	t.Parallel()
+	l, ctx := newLedger(t, "a"), t.Context()
+	last, a := l.logged(t, 3)[2], open(t, l.dir)
+	k := l.keeperAt(t, a, last)
+	must(t, k.save(ctx, a, last.Number))
+	k.drop()
+	k.Keep = 0
+	must(t, k.advance(ctx, a, last.Number))
+	if left, _, err := a.snapshots(ctx); err != nil || len(left) != 1 || left[0].Index != last.Index {
+		t.Errorf("the snapshots are %v: %v", left, err)
+	}
+	wantSound(t, l.dir, 1)
+}
+
 // A reader takes a flaw for the archive's end, so one that is overtaken must be told something else.
 func TestNoReaderTakesPruningForAFlaw(t *testing.T) {
 	t.Parallel()

@@ -136,6 +136,7 @@ func (s *shipper) findTail(ctx context.Context) error {
 			return err
 		}
 		s.update(func() { s.archive = archive })
+		s.note(ctx)
 	} else if err := archive.stillThere(ctx); err != nil {
 		s.adopted = false
 		return err
@@ -219,7 +220,7 @@ func (a *Archive) before(ctx context.Context, s Snapshot) (*segment, error) {
 	return &segment{header: header{Cluster: a.cluster, Number: s.Segment - 1, After: meta.Position, AfterIndex: s.Index, Index: s.Index, Time: s.Time.UnixNano()}}, nil
 }
 
-// open begins an archive only in a place where no replica remembers one, since a folder that is not mounted looks empty too.
+// open begins an archive only in a place where neither the state nor a replica has one, since a folder that is not mounted looks empty too.
 func (s *shipper) open(ctx context.Context) (*Archive, error) {
 	best, all, err := s.sources.serving()
 	if err != nil {
@@ -227,7 +228,13 @@ func (s *shipper) open(ctx context.Context) (*Archive, error) {
 	}
 	heardEnough := all || s.hasWaitedEnough()
 	remembered := s.sources.remembered() // before the store is asked, since another archiver may be beginning it
-	switch there, err := s.Store.Has(ctx, manifestName); {
+	there, err := s.Store.Has(ctx, manifestName)
+	if err == nil && !there && !remembered && heardEnough {
+		if remembered, err = s.isNoted(ctx, best[0]); remembered {
+			there, err = s.Store.Has(ctx, manifestName)
+		}
+	}
+	switch {
 	case err != nil:
 		return nil, err
 	case !there && remembered:

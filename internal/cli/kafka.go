@@ -75,13 +75,13 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 	defer meter.stop()
 	exporter := kafka.Exporter{
 		Options: options, Topic: c.topic(), Source: reader.Feed, Query: c.query(c.After), Events: c.Events, Reset: c.Reset, Quoted: c.Quoted,
-		OnDelivered: meter.note, OnWait: meter.waits, Log: log,
+		OnDelivered: meter.note, OnWait: meter.waits, Log: log, Notes: reader,
 	}
 	if c.Archive != "" {
 		archived := &archivedFeed{place: c.Archive, out: out}
 		defer archived.close()
 		if exporter.Source = archived.behind(reader); c.Until != 0 {
-			exporter.Source, exporter.Query.Until = archived.oneHistory, c.Until
+			exporter.Source, exporter.Query.Until, exporter.Notes = archived.oneHistory, c.Until, nil
 		}
 	}
 	err = exporter.Run(ctx)
