@@ -118,7 +118,7 @@ func (c *archiveCommand) retire(ctx context.Context, out *output, place string) 
 			forgot = append(forgot, m.Name)
 		}
 	}
-	var noted bool
+	noted, untold := false, failures
 	if slices.ContainsFunc(members, func(m member) bool { return m.Status != nil && release.Outlets.At(m.Status.Level) }) {
 		noted, failures = noteRetirement(ctx, everyone, place)
 	}
@@ -126,7 +126,7 @@ func (c *archiveCommand) retire(ctx context.Context, out *output, place string) 
 	case failures != nil:
 		return fmt.Errorf("some replicas may still remember %s, so repeat this once they answer:\n%w", place, failures)
 	case len(forgot) == 0 && !noted:
-		return fmt.Errorf("no replica remembers an archive at %s: `rulebook status --json` lists those that they do, under archives", place)
+		return errors.Join(fmt.Errorf("no replica remembers an archive at %s: `rulebook status --json` lists those that they do, under archives", place), untold)
 	}
 	return out.result(map[string]any{"retired": place, "replicas": forgot}, func(w io.Writer) {
 		fmt.Fprintf(w, "Retired %s at %s. Its files are untouched.\n", place, counted(uint64(len(forgot)), "replica"))
