@@ -77,7 +77,7 @@ func checkSums(lines []line) error {
 }
 
 var (
-	sumForm = regexp.MustCompile(`^((grand|sub)?totals?|sum|average|\(\d+rows?(affected)?\)):?$`)
+	sumForm = regexp.MustCompile(`^(((grand|sub)?totals?|sum|average)(\(.*\))?|\(\d+rows?(affected)?\)):?$`)
 	// These may follow a sum. Alone they are likelier to be keys.
 	statisticForm = regexp.MustCompile(`^(avg|mean|median|count|min|max|minimum|maximum):?$`)
 )

@@ -78,6 +78,7 @@ func TestARowThatIsMeantOtherwiseIsRefused(t *testing.T) {
 		{"zone string", zones + "Re\u0301union,world\n", `row 3: its key is "Re\u0301union", which looks like`},
 		{"zone string", zones + "R\uFFFDunion,world\n", "row 3: column 1 holds"},
 		{"price int64", "place,price\nParis,1\nTotal,1\nAverage,1\nMax,1\n", `row 3: "Total" looks like a sum`},
+		{"price float64", prices + "Total (EUR),12,\n", `row 3: "Total (EUR)" looks like a sum`},
 		{"price float64", prices + "Subtotal,12,\n44,1,\n", `row 3: "Subtotal" looks like a sum`},
 		{"price float64", prices + "44,0,5\n", "row 3: 0,5 may be one number"},
 		{"price float64,note string", prices + "34,2\n44,1,5\n", "row 4: 1,5 may be one number"},

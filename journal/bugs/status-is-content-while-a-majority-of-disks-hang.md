@@ -6,8 +6,8 @@ Found by an independent test of the operator's tools, by a model.
 
 **Cause.** A replica's state stays `serving` while it hears a majority. The margin knew of the hung disks, but only as "0 to spare".
 
-**Fix.** The margin says `hung_majority`. `status`, `/readyz`, `rulebook_serving`, the console, `backup` and `salvage` go by it.
+**Fix.** The margin says `hung_majority`. `status`, `/readyz`, `rulebook_serving`, the console, `backup` and `salvage` go by it. `salvage` had the same refusal while every call got `disk_full`.
 
-**Test.** `hung-majority.txtar`.
+**Tests.** `hung-majority.txtar`, `small-disk.txtar`.
 
 **Cost.** A majority whose every sync takes over 10 s is reported as not serving.
