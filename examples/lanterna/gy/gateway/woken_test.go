@@ -37,3 +37,25 @@ func TestAnAnswerAgesWhileItLiesUnread(t *testing.T) {
 		}
 	}
 }
+
+// The gateway stands still between an attempt whose answer was lost and the next.
+func TestACommandInDoubtIsNotRunAgainAfterItsReceiptHasGone(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, release.LowestServed, 0)
+	made := s.Now()
+	s.text(credit.Termination, "report", made)
+	s.advance(10 * time.Minute)
+	s.handle = func(peer *diameter.Conn, m *diameter.Message) {
+		x := &exchange{Gateway: s.gateway, peer: peer, message: m, arrived: time.Now().Add(-10 * time.Minute), horizon: made.Add(resendFor), inDoubt: true}
+		x.request, _ = credit.ReadRequest(m)
+		x.call, _ = s.gateway.config.Terms.callOf(&x.request)
+		x.chooseLife()
+		x.place = x.admission.enter(peer.Peer, credit.Termination, time.Now())
+		x.send()
+		s.gateway.Drain()
+		peer.Disconnect()
+	}
+	if got := s.text(credit.Termination, "report", made); got.Result != 0 {
+		t.Errorf("the request that was charged got %d %s", got.Result, got.Reason)
+	}
+}
