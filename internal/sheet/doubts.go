@@ -28,25 +28,46 @@ func (h *header) checkTitle(lines []line, row *schema.Type) error {
 	return nil
 }
 
-// checkAbove refuses a row above the header that would do as data, as after a sort of the whole file.
-// It is a title's if its key is unlike all the others, or if an empty row comes just before the header.
-func (h *header) checkAbove(file string, lines []line, row *schema.Type) (refusal error) {
+// checkAbove refuses a row above the header that would do as data, as after a sort of the whole file. It is a title's if an
+// empty row comes just before the header, or if its key is a word unlike all the others and the file is not in order.
+func (h *header) checkAbove(file string, lines []line, row *schema.Type) error {
+	above := h.dataAbove(file, row)
+	sorted := len(above) > 0 && isSorted(slices.Concat(above, []line{{key: h.headings[h.key]}}, lines))
+	for _, a := range above {
+		noWord := len(row.Fields) > 0 && !strings.ContainsFunc(a.key, unicode.IsLetter)
+		if sorted || len(lines) == 0 || noWord || slices.ContainsFunc(lines, func(l line) bool { return formOf(l.key) == formOf(a.key) }) {
+			return fmt.Errorf("row %d: it would do as data, but lies above the header, in row %d; move the header to the top, or put an empty row below the title", a.number, h.at)
+		}
+	}
+	return nil
+}
+
+// dataAbove returns the rows above the header that have a key and every field, unless an empty row sets the header apart.
+func (h *header) dataAbove(file string, row *schema.Type) (above []line) {
 	g, last := &grid{rest: file, separator: h.separator}, 0
 	for cells, _ := g.next(); g.number < h.at; cells, _ = g.next() {
 		last = g.number
-		key := cellAt(cells, h.key)
-		if refusal != nil || key == "" || len(cells) > h.width || slices.ContainsFunc(h.columns, func(column int) bool { return column >= len(cells) }) {
-			continue
-		}
-		alike := len(lines) == 0 || allDigits(key) && len(row.Fields) > 0 || slices.ContainsFunc(lines, func(l line) bool { return formOf(l.key) == formOf(key) })
-		if alike && h.packLines([]line{{cells: cells}}, row) == nil {
-			refusal = fmt.Errorf("row %d: it would do as data, but lies above the header, in row %d; move the header to the top, or put an empty row below the title", g.number, h.at)
+		fits := cellAt(cells, h.key) != "" && len(cells) <= h.width && !slices.ContainsFunc(h.columns, func(column int) bool { return column >= len(cells) })
+		if fits && h.packLines([]line{{cells: cells}}, row) == nil {
+			above = append(above, line{number: g.number, key: cells[h.key]})
 		}
 	}
 	if last < h.at-1 {
 		return nil
 	}
-	return refusal
+	return above
+}
+
+// isSorted reports whether the keys rise or fall throughout, with or without regard to case.
+func isSorted(lines []line) bool {
+	for _, spelling := range []func(string) string{strings.Clone, strings.ToLower} {
+		for _, direction := range []int{1, -1} {
+			if slices.IsSortedFunc(lines, func(a, b line) int { return direction * strings.Compare(spelling(a.key), spelling(b.key)) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // formOf says whether a key has capitals, small letters, spaces and colons.
@@ -115,10 +136,12 @@ func (h *header) checkCommas(lines []line, row *schema.Type) error {
 		if len(split) == len(lines) && !takesFractions {
 			onlyZeros = false // Neither the type nor another row suggests a fraction.
 		}
-		forWords := proseHeading.MatchString(fold(cellAt(h.headings, column+1))) || takesFractions && columnHas(lines, column+1, unicode.IsLetter)
+		hasWords := columnHas(lines, column+1, unicode.IsLetter)
+		forWords := proseHeading.MatchString(fold(cellAt(h.headings, column+1))) || takesFractions && hasWords
 		hasPoints := columnHas(lines, column, func(r rune) bool { return r == '.' })
 		for _, l := range split {
-			if onlyZeros || forWords && (!hasPoints || thousands.MatchString(l.cells[column+1])) || len(l.written) > shortest {
+			beside := l.cells[column+1]
+			if onlyZeros || forWords && (!hasPoints || len(beside) < 3) || (forWords || hasWords) && thousands.MatchString(beside) || len(l.written) > shortest {
 				return fmt.Errorf(`row %d: %s,%s may be one number; write "%[2]s,%[3]s" if it is, and %[2]s,"%[3]s" if it is two cells`, l.number, l.cells[column], l.cells[column+1])
 			}
 		}
@@ -128,6 +151,7 @@ func (h *header) checkCommas(lines []line, row *schema.Type) error {
 
 var (
 	proseHeading = regexp.MustCompile(`^(note|comment|remark|description)s?$`)
+	currency     = regexp.MustCompile(` ?([A-Z]{3}|\p{Sc}) *$`)
 	thousands    = regexp.MustCompile(`^\d{3}(\.|$)`)
 )
 
@@ -136,7 +160,7 @@ func spellOneNumber(first, second string) bool {
 	if strings.TrimSpace(first) == "" || second == "" || !allDigits(second[:1]) {
 		return false
 	}
-	_, ok := splitNumber(strings.TrimSpace(first + "," + second))
+	_, ok := splitNumber(strings.TrimSpace(first + "," + currency.ReplaceAllString(second, "")))
 	return ok
 }
 

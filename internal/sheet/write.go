@@ -43,7 +43,7 @@ func (s *Sheet) CSV() []byte {
 			} else if n, _ := splitNumber(texts[1+i]); n.doubtful {
 				texts[1+i] += "0"
 			}
-			if f.Type.Kind == schema.String && allDigits(texts[1+i]) && (slices.Contains(texts[1:1+i], "0") || s.mayHoldFractions(i)) {
+			if f.Type.Kind == schema.String && allDigits(texts[1+i]) && (slices.Contains(texts[1:1+i], "0") || s.mayEndNumber(i, texts[1+i])) {
 				texts[1+i] = "'" + texts[1+i]
 			}
 		}
@@ -61,10 +61,12 @@ func (s *Sheet) CSV() []byte {
 	return file.Bytes()
 }
 
-// mayHoldFractions reports whether Read might take digits in a field for the fraction of a number before it.
-func (s *Sheet) mayHoldFractions(field int) bool {
-	return proseHeading.MatchString(fold(s.Row.Fields[field].Name)) ||
-		slices.ContainsFunc(s.Row.Fields[:field], func(f schema.Field) bool { return f.Type.Kind == schema.Float64 })
+// mayEndNumber reports whether Read might take the digits in a field for the end of a number before it.
+func (s *Sheet) mayEndNumber(field int, digits string) bool {
+	return slices.ContainsFunc(s.Row.Fields[:field], func(f schema.Field) bool {
+		return f.Type.Kind == schema.Float64 ||
+			f.Type.Kind != schema.String && (thousands.MatchString(digits) || proseHeading.MatchString(fold(s.Row.Fields[field].Name)))
+	})
 }
 
 // sumsFirst yields the rows in order, but begins with those that Read would take for a footer.
