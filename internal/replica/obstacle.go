@@ -32,6 +32,9 @@ func (r *voting) obstacle() *Unserved {
 			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", "), eachOf(r.excused())))
 	case !quorate && len(silent) > 0 && r.raft.Standing() == consensus.Blank && r.raft.Leader() == 0 && r.roster.AnyServing():
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: its disk is empty, so a second voter must confirm the leader. Check the network between them", strings.Join(silent, ", ")))
+	case len(silent) > 0 && r.leaderless() && r.unseconded() != 0:
+		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: its disk is empty, and no second disk in reach can confirm that %s may lead. "+
+			"Start any one of them on its own disk, or see `rulebook salvage --help`", strings.Join(silent, ", "), r.roster.Name(r.unseconded())))
 	case !quorate && len(silent) > 0 && (r.vacantFor > 0 || !r.chase.caughtUp):
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks, or this is the first start. "+
 			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))

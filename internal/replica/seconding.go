@@ -42,11 +42,25 @@ func (r *voting) askForSecondings() {
 	if r.raft.Standing() != consensus.Blank || r.raft.Leader() != 0 || r.loop.Ticks()%(2*askTicks) != 0 {
 		return
 	}
-	for member, p := range r.roster.Following() {
-		if p.Voice.Standing > consensus.Blank && r.entitled(member) && !r.mayLead(member) {
+	for member := range r.roster.Following() {
+		if r.needsSecond(member) {
 			r.sendSeconding(member, Seconding{Blank: r.Self, Leader: member, Boot: r.raft.Boot()})
 		}
 	}
+}
+
+func (r *voting) needsSecond(member int) bool {
+	return r.roster.Peer(member).Voice.Standing > consensus.Blank && r.entitled(member) && !r.mayLead(member)
+}
+
+// unseconded returns a member that this one would follow but for its blank disk, or 0.
+func (r *voting) unseconded() int {
+	for member := range r.roster.Following() {
+		if r.needsSecond(member) {
+			return member
+		}
+	}
+	return 0
 }
 
 func (r *voting) hearSeconding(from int, s Seconding) {

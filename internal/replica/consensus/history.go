@@ -13,12 +13,13 @@ package consensus
 //     voter parts, since a later override has left its history behind. If it has known no leader
 //     of that era, it forgets the era instead, and begins a new boot as if on an old disk.
 //     While it has a leader, or has just had one, it also ignores a vouched voter of its own history, whose override has come to nothing.
-//     A proven voter that drew an era for a vouch passes for vouched there, until the era has a batch.
-//     A founder forgets such an era only if it hears that no voter has it. Otherwise it has the majority take it.
+//     A proven voter whose era was drawn for a vouch passes for vouched there, until the era has a batch.
+//     A founder keeps a note of an era that it gives up, since another voter may bring that back (vain.go).
 //     A majority never takes an era from a learner.
 //  5. After a power cut nobody is proven. So while its own history may have a majority, a voter
 //     also takes no campaign, no term and no lead from a rival: a higher history that did not come after
-//     its own, and whose leader would make it part.
+//     its own, and whose leader would make it part. A blank voter cannot tell which is the rival,
+//     so it takes an era only from a leader, or from a candidate that a quorum has let stand.
 //  6. Should two histories draw the same era all the same, they are twins (twins.go). A voter takes
 //     nothing from a twin of its history, and parts if a majority of the voters follows one.
 //
@@ -212,6 +213,8 @@ func (n *Node) admits(p Packet) bool {
 	switch {
 	case n.parted != nil:
 		return false
+	case n.Standing() == Blank && EraOf(term) > era && p.Raft.GetType() == raftpb.MsgPreVoteResp:
+		return false
 	case p.History.Began == n.history.Began && (n.longVacant() || !p.Standing.onOperatorsWord()):
 		return true
 	case EraOf(term) > era && n.provenMajorityIn(era):
@@ -361,39 +364,29 @@ func (n *Node) checkOutcast() {
 	case n.outcast <= outcastTicks:
 	case max(n.history.Began, n.log.position(n.log.last).Term, n.snapshot.Term, n.snapshot.Decided) > theirs.term:
 		n.parted = &theirs.history
-	case n.foundedInVain() && theirs.history.Began == n.history.Began && !n.hearsAllUpTo(EraOf(theirs.term)):
-		// Another voter may bring this era back after a power cut, when only its founder can own up to it.
+	case n.vouchedInVain() && !n.servesWithout(theirs.term) && n.outcast <= yieldTicks+n.saving:
+		// That majority may include an excused voter, and need the override.
 	case len(n.writes) == 0:
 		n.startOver(theirs.term)
 	}
 }
 
-// hearsAllUpTo reports whether every other voter has lately been heard, with no term above the given era.
-// A learner, which has no other way back, leaves out one that has been removed: it will never be heard, and can bring no era back.
-func (n *Node) hearsAllUpTo(era Era) bool {
-	for id := range n.Voters().All() {
-		if id != n.cfg.Self && (n.lately(id).Standing == Absent || EraOf(n.peers[id].term) > era) && !(n.learning() && n.cfg.Removed(id)) {
-			return false
-		}
-	}
-	return true
-}
-
 // startOver goes back to a lower term. That forgets promises, as an old disk does, so it takes a new boot with a void witness.
 func (n *Node) startOver(term uint64) {
 	n.cfg.Log.Warn("giving up an override that came to nothing, since a majority serves without it")
+	n.noteGivingUp()
 	cfg, snapshot := n.cfg, n.snapshot
 	cfg.Boot = cfg.Rand.Uint64() | 1
 	cfg.Saved = Saved{
 		HardState: HardState{Term: term, Commit: n.hard.Commit}, Blank: cfg.Saved.Blank && n.Standing() != Proven, Doubt: n.Doubt(),
-		History: n.history, Rolls: n.rolls.pack(), Base: n.log.base, Terms: n.log.terms, Last: n.log.last, LeftWitness: n.LeftWitness(),
+		History: n.history.withNotes(n.notes), Rolls: n.rolls.pack(), Base: n.log.base, Terms: n.log.terms, Last: n.log.last, LeftWitness: n.LeftWitness(),
 	}
 	if n.cfg.Saved.Witness != nil {
 		cfg.Saved.Witness = &Witness{}
 	}
 	*n = *New(cfg)
 	n.SetSnapshot(snapshot)
-	n.save(Write{})
+	n.save(Write{History: new(n.history)})
 }
 
 // Meet takes the history of a replica that offers to feed this observer, from a voter that
