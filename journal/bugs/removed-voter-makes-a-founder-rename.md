@@ -1,6 +1,6 @@
 # A founder that missed a removal renames the history
 
-**This bug is open.** Nothing is lost, and it is milder than [the stop whose fix caused it](given-up-era-stops-the-cluster-after-a-power-cut.md).
+**This bug was [fixed later](late-founder-renames-the-history.md).** Nothing is lost, and it is milder than [the stop whose fix caused it](given-up-era-stops-the-cluster-after-a-power-cut.md).
 
 **How it showed.** An independent tester of that fix removed a voter while the founder of a vain override was cut off. The founder's return stopped the cluster for up to 5 s, and changed the history's name.
 

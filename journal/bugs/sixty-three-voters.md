@@ -10,6 +10,9 @@
 
 **Fix.** Not tried. Using a number again needs a generation in every roll, vote and attestation, and in the Spin model. Wider sets would only move the limit. A restore counts afresh, at the price of an outage, and replacing a machine under its host name uses no number.
 
+We later looked at reusing only the numbers of voters that were removed before the last rotation, whose keys are dead. That is not enough. A present voter's old disk has today's key, and an old roll in which the number is the removed voter's.
+It would count the newcomer's vote for that seat, and a learner's too. Cluster files, votes on staged modules and signed removals also go by a member's place in a list that only grows. We did not build it.
+
 **Test.** `TestTheLastMovesAreWarnedOfAndTheNextIsRefused`. `rulebook voters` warns from when 14 admissions are left, which is enough to move each of seven voters twice.
 
 **Cost.** None.
