@@ -119,6 +119,12 @@ const (
 	SuccessorsShareIDs Behaviour = 5
 )
 
+// Level 5: voters.
+const (
+	// RemovalsAreCalledOff lets the leader make a leaver a voter again. An operator's command of an earlier release would take that for success.
+	RemovalsAreCalledOff Behaviour = 5
+)
+
 // Level 5: steps.
 const (
 	// StepsKeepTheirPlaces has a repair replace only the code of outstanding steps. Before, it also moves them to its own version, which can reorder them.

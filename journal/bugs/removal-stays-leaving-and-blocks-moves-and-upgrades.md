@@ -10,4 +10,4 @@
 
 **Test.** The story `removal-just-after-a-silent-death`.
 
-**Cost.** A removal no longer waits for a voter that is away for longer: repeat the command. The command of release 1.3.0 shows the member as a voter, but exits with 0. The signed order leaves the state, but a member that kept a copy could still show it to a replica that does not serve.
+**Cost.** A removal no longer waits for a voter that is away for longer: repeat the command. The command of release 1.3.0 shows the member as a voter, but exits with 0, so [this now needs level 5](called-off-removal-passes-for-success.md). The signed order leaves the state, but a member that kept a copy could still show it to a replica that does not serve.
