@@ -33,13 +33,16 @@ func (a *attempt) keepNote(ctx context.Context) {
 	if a.Notes == nil || a.began.History == "" || string(text) == a.noted {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, noteWithin)
-	defer cancel()
 	a.noted = string(text)
-	err := a.Notes.NoteTopic(ctx, a.Topic, a.noted)
-	if a.unnoted = err != nil; a.unnoted {
+	if a.tryNote(ctx, a.noted); a.unnoted.Load() {
 		a.warnOnce(fmt.Sprintf("the cluster keeps no note of topic %s yet, so a loss of both topics could pass for a first run. That needs format level 5, and a voter within reach", a.Topic))
 	}
+}
+
+func (e *Exporter) tryNote(ctx context.Context, text string) {
+	ctx, cancel := context.WithTimeout(ctx, noteWithin)
+	defer cancel()
+	e.unnoted.Store(e.Notes.NoteTopic(ctx, e.Topic, text) != nil)
 }
 
 // traces are what shows that a topic has been exported to, besides its cursors.
@@ -86,8 +89,8 @@ func (a *attempt) beginAfresh(t traces) error {
 		return fmt.Errorf("topic %s has had records, but %s has no cursor, so beginning now may skip writes. "+
 			"Give --after the index that its consumers have reached, or add --reset for one run", a.Topic, a.cursorTopic())
 	case !t.hadRecords && (a.Query.FromNow || a.at.Through > t.note.From):
-		return fmt.Errorf("topic %s has been sent the writes after index %d, but these brokers have neither those nor a cursor, so beginning after %d may skip writes. "+
-			"Give --after %[2]d to send them all again. Or add --reset for one run, with --after the index that its consumers have reached", a.Topic, t.note.From, a.at.Through)
+		return fmt.Errorf("topic %s has been sent writes, but these brokers have neither those nor a cursor, so beginning after index %d may skip some. "+
+			"Give --after the index that its consumers have reached, and add --reset for one run if that is above %d", a.Topic, a.at.Through, t.note.From)
 	default:
 		a.Log.Warn("the topic has been exported to before, and has no cursor, so writes are sent again", "after", a.at.Through)
 	}

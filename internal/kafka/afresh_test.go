@@ -31,7 +31,7 @@ func TestALossOfBothTopicsIsNotTakenForAFirstRun(t *testing.T) {
 	b.broker.Close()
 	b.boot(t.TempDir())
 	for _, place := range []func(*Exporter){now, func(e *Exporter) { e.Query.After = 5 }} {
-		if err := b.runThrough(20, notes.use, place); err == nil || !strings.Contains(err.Error(), "Give --after 0 to send them all again") {
+		if err := b.runThrough(20, notes.use, place); err == nil || !strings.Contains(err.Error(), "neither those nor a cursor") {
 			t.Fatalf("it ended with %v", err)
 		}
 	}

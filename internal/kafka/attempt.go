@@ -183,8 +183,8 @@ func (a *attempt) deliver(ctx context.Context, deliveries <-chan *delivery) (err
 		case <-a.saving:
 			err = settle()
 		case <-inspecting:
-			if err = a.inspect(ctx); a.unnoted {
-				a.noted = ""
+			if err = a.inspect(ctx); a.unnoted.Load() {
+				go a.tryNote(ctx, a.noted)
 			}
 		}
 	}

@@ -168,6 +168,7 @@ const (
 // Level 5: archives and topics.
 const (
 	// Outlets keeps each archive's place, and a note of each Kafka topic, in the state. Before, each replica remembers the archives for itself.
+	// It also has snapshots carry the hashes by which an earlier history's archive is checked.
 	Outlets Behaviour = 5
 )
 
