@@ -15,7 +15,9 @@ If it met a row that the new rules spoilt, excusing it [passes those rules](bugs
 So each call that writes during a probation also runs under the proven rules, on a copy of the entries that have been written since the upgrade. The verdict depends on that copy, so it is in the digest and in snapshots.
 It is a tree that is never changed in place, so rewinds and views need no code of their own.
 
+A version that follows unproven rules inherits their shadow. At first it got none if the proven rules had changed meanwhile, and an independent test, by a model, rolled back two sound prices with that.
+
 **What it costs.** Up to 10,000 calls run twice, the second time on one core. On three workers of a busy machine, so many of Lanterna's top-ups took 87 to 100 ms with a probation, and 28 to 45 ms without one, over three runs each. The shadow held 3 MB.
 A change of layout has no shadow, since the old rules cannot run.
 
-**What stays.** If the shadow outgrows its bounds, or a job begins, it may lack a spoilt row, so the call must fail on blank rows as well. A call that fails only because a new price left another balance counts, since a spoilt row is no different.
+**What stays.** If the shadow begins at a raise, or outgrows its bounds, or a job begins, it may lack a spoilt row, so the call must fail on blank rows as well. A call that fails only because a new price left another balance counts, since a spoilt row is no different.

@@ -24,7 +24,10 @@ func Judge(accounts []*Plan) *Plan {
 	p := *slices.MaxFunc(accounts, func(a, b *Plan) int { return a.detail() - b.detail() })
 	p.Replicas, p.Blocks, p.Warnings = nil, []Block{}, []string{}
 	for _, a := range accounts {
-		p.Replicas = append(p.Replicas, a.Replicas...)
+		for _, r := range a.Replicas {
+			r.earlier = !a.NamesUntried
+			p.Replicas = append(p.Replicas, r)
+		}
 		// A busy machine only ever adds time, so the quickest is the nearest to the truth.
 		p.Commands.Old.Microseconds = min(p.Commands.Old.Microseconds, a.Commands.Old.Microseconds)
 		p.Commands.New.Microseconds = min(p.Commands.New.Microseconds, a.Commands.New.Microseconds)
@@ -129,10 +132,21 @@ func (p *Plan) judgeAgreement() {
 	if !slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Interpreted != nil }) {
 		p.warn("no replica checked a sample in the interpreter")
 	}
-	if !p.compareDigests(p.Replicas, func(r Replica) protocol.Digest { return r.Digest }) {
+	// Releases differ in how far they follow a key that is behind with its timers.
+	earlier := slices.DeleteFunc(slices.Clone(p.Replicas), func(r Replica) bool { return !r.earlier })
+	later := slices.DeleteFunc(slices.Clone(p.Replicas), func(r Replica) bool { return r.earlier })
+	p.judgeDigests(earlier)
+	p.judgeDigests(later)
+	if len(earlier) > 0 && len(later) > 0 && (earlier[0].Digest != later[0].Digest || earlier[0].WritesDigest != later[0].WritesDigest) {
+		p.warn("%s and %s are of different releases, and their results differ. Rehearse again once all are upgraded", earlier[0].Name, later[0].Name)
+	}
+}
+
+func (p *Plan) judgeDigests(replicas []Replica) {
+	if !p.compareDigests(replicas, func(r Replica) protocol.Digest { return r.Digest }) {
 		return
 	}
-	withWrites := slices.DeleteFunc(slices.Clone(p.Replicas), func(r Replica) bool { return r.WritesDigest == protocol.Digest{} })
+	withWrites := slices.DeleteFunc(slices.Clone(replicas), func(r Replica) bool { return r.WritesDigest == protocol.Digest{} })
 	p.compareDigests(withWrites, func(r Replica) protocol.Digest { return r.WritesDigest })
 }
 

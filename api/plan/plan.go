@@ -105,7 +105,7 @@ type Records struct {
 	// Fields are those that a conversion adds, removes or changes, the most often emptied first.
 	Fields     []Field `json:"fields"`
 	MoreFields int     `json:"more_fields,omitempty"` // left out of a long list
-	// OnlyFilled names those of them that change only where they had no value. Release 1.3.0 does not list them.
+	// OnlyFilled names the rows and timers among them that change only where there was none. Release 1.3.0 does not list them.
 	OnlyFilled []string `json:"only_filled,omitempty"`
 	// MigrationSeconds is a rough estimate for all of them, beside the present traffic.
 	MigrationSeconds float64 `json:"migration_seconds"`
@@ -320,6 +320,8 @@ type Replica struct {
 	// WritesDigest sums up the comparison of the writes. Release 1.2.0 gives none.
 	WritesDigest protocol.Digest `json:"writes_digest,omitzero"`
 	Interpreted  *Interpreted    `json:"interpreted,omitempty"`
+
+	earlier bool // its account is of release 1.3.0, or before
 }
 
 // Interpreted is the sample that a replica also ran in the interpreter.

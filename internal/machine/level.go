@@ -37,6 +37,7 @@ func (m *Machine) raiseLevel(level int) error {
 		}
 		u.setRegistry(r)
 		m.publish(u)
+		m.castShadow(true)
 	}
 	return nil
 }

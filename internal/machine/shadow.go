@@ -14,6 +14,7 @@ type shadow struct {
 	of    uint32 // the version with those rules
 	jobs  uint32 // that had begun before it
 	calls uint32 // that it has followed
+	late  bool   // unproven rules had written before it began
 	bytes int64
 	sum   table.Sum
 	root  *shadowNode
@@ -81,6 +82,7 @@ func (s *shadow) encodeSummary(e *encoder, level int) {
 		e.uint32(s.of)
 		e.uint32(s.jobs)
 		e.uint32(s.calls)
+		e.flag(s.late)
 		e.sum(s.sum)
 	}
 }
@@ -104,7 +106,7 @@ func (s *shadow) decode(d *decoder, u *upgrades, seed uint64) {
 	if !release.OnlyNewFailuresCount.At(u.level) {
 		return
 	}
-	s.of, s.jobs, s.calls = d.uint32(), d.uint32(), d.uint32()
+	s.of, s.jobs, s.calls, s.late = d.uint32(), d.uint32(), d.uint32(), d.flag()
 	sum := d.sum()
 	if s.of != 0 {
 		for range d.count() {

@@ -16,8 +16,8 @@ const (
 	mostShadowBytes = 32 << 20
 )
 
-// castShadow gives a version that has just become active its shadow. One that follows unproven rules inherits theirs.
-func (m *Machine) castShadow() {
+// castShadow gives the active version its shadow, given whether it has run calls without one. One that follows unproven rules inherits theirs.
+func (m *Machine) castShadow(late bool) {
 	c := m.Catalog()
 	active, inherited := c.Active(), m.shadow
 	m.shadow = shadow{}
@@ -27,10 +27,13 @@ func (m *Machine) castShadow() {
 	switch proven := c.provenReferee(); {
 	case proven == nil:
 	case c.Migration != nil && c.Migration.Version > proven.Number: // The sweep would write with unproven code, and unfollowed.
-	case inherited.of == proven.Number:
-		m.shadow = inherited
-	case active.Restores == 0 && !c.unproven(&c.Versions[active.Number-2]):
-		m.shadow = shadow{of: proven.Number, jobs: uint32(len(c.Jobs))}
+	default:
+		missed := late || active.Restores != 0 || c.unproven(&c.Versions[active.Number-2])
+		m.shadow = shadow{jobs: uint32(len(c.Jobs)), late: missed}
+		if missed && inherited.of != 0 && !inherited.full() {
+			m.shadow = inherited
+		}
+		m.shadow.of = proven.Number
 	}
 }
 
@@ -38,7 +41,7 @@ func (s *shadow) full() bool { return s.calls >= mostShadowCalls || s.bytes >= m
 
 // shadowIsWhole reports whether the shadow has every entry that unproven rules have written. It does not follow a job's sweep.
 func (m *Machine) shadowIsWhole() bool {
-	return !m.shadow.full() && int(m.shadow.jobs) == len(m.upgrades.registry.Jobs)
+	return !m.shadow.late && !m.shadow.full() && int(m.shadow.jobs) == len(m.upgrades.registry.Jobs)
 }
 
 // An understudy is the store of a call that runs in a shadow. It reads the entries that the shadow lacks from the state.

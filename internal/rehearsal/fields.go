@@ -117,7 +117,7 @@ func byName[T any](old, next []T, name func(*T) string) iter.Seq2[*T, *T] {
 // A fieldTally counts the records in which a field changes, apart from those in which it loses its value.
 type fieldTally struct {
 	emptied, altered changes
-	filled           uint64 // those of the altered in which it had no value
+	filled           uint64 // those of the altered in which there was no such row or timer
 }
 
 type changes struct {
@@ -171,7 +171,10 @@ func (p *pair) differs() bool {
 }
 
 func (t *fieldTally) count(key []byte, p *pair) {
-	t.filled += uint64(oneIf(p.old != nil && filled(p.old) == 0))
+	switch p.old.(type) {
+	case *row, *due: // A field's zero is a value like any other.
+		t.filled += uint64(oneIf(filled(p.old) == 0))
+	}
 	like := &t.altered
 	if p.next != nil && filled(p.next) < filled(p.old) {
 		like = &t.emptied
@@ -221,7 +224,7 @@ func excerpt(value []byte, start int) string {
 	return text
 }
 
-// onlyFilled names the fields that differ only where they had no value.
+// onlyFilled names the rows and timers that differ only where there was none.
 func onlyFilled(pairs []pair, tallies []fieldTally) (names []string) {
 	for i, t := range tallies {
 		if t.filled > 0 && t.filled == t.emptied.records+t.altered.records && len(names) < mostLostFields {

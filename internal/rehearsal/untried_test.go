@@ -64,13 +64,35 @@ func TestARepairsPlanKnowsWhatWasAnsweredAndWhichTimersKeepTheirCode(t *testing.
 }
 
 func TestARepairsPlanKnowsThatAStuckRecordWasDeleted(t *testing.T) {
-	bank := func(name string) []byte {
-		return []byte(strings.Replace(string(moduleIn("../machine/testdata/rules")), "variant="+strings.Repeat("_", len(name)), "variant="+name, 1))
-	}
+	bank := func(name string) []byte { return variantIn("../machine/testdata/rules", name) }
 	l := emptyLedger(t, machine.Genesis{Module: bank("whole"), Level: release.Highest}, machine.Options{}, 1<<20)
 	l.apply(l.call("set", `{"key": "a", "note": "panic"}`), l.call("set", `{"key": "b"}`))
 	l.apply(machine.Command{Kind: machine.Activate, Module: l.stageModule(bank("tenths")), Replaces: 1})
 	l.apply(l.call("remove", `{"key": "a"}`))
 	m := l.rehearseModule(t, bank("fixed"), Request{Repair: true}).Commands.Methods[0]
 	wantText(t, fmt.Sprint(m.Calls, m.WereOK, m.Differ), "1 1 0")
+}
+
+// Another release follows keys that are catching up less far, so its digest may differ.
+func TestOnlyReplicasOfOneReleaseMustAgree(t *testing.T) {
+	for _, sameRelease := range []bool{false, true} {
+		l := purses(t, "set ada 7")
+		a, b := l.account(t, "testdata/purse/first"), l.account(t, "testdata/purse/first")
+		b.NamesUntried, b.Replicas[0].Digest = sameRelease, protocol.Digest{1}
+		if p := plan.Judge([]*plan.Plan{a, b}); (p.Outcome == plan.Blocked) != sameRelease || p.Outcome == plan.Passed {
+			t.Errorf("of one release: %v, and got %s", sameRelease, findings(p))
+		}
+	}
+}
+
+// The conversion gives a note to an account that had none, and a row of SIMs.
+func TestAFieldThatWasZeroHasLostItsValueOnceItIsFilled(t *testing.T) {
+	steps := func(name string) []byte { return variantIn("../machine/testdata/steps", name) }
+	l := emptyLedger(t, machine.Genesis{Module: steps("a11"), Level: release.Highest}, machine.Options{}, 1<<20)
+	l.apply(l.call("open", `{"key": "a"}`))
+	wantText(t, l.rehearseModule(t, steps("a21p"), Request{}).Records.OnlyFilled, "[table:sim]")
+}
+
+func variantIn(folder, name string) []byte {
+	return []byte(strings.Replace(string(moduleIn(folder)), "variant="+strings.Repeat("_", len(name)), "variant="+name, 1))
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Only an emptied or removed field blocked, since a new unit looks like a garbled value.
 
-**Fix.** Unless the operator has chosen `--keep-old` or `--no-keep-old`, any field whose value is replaced and not kept blocks as `field_lost`, until `--discard` names it. One that only gains a value does not.
+**Fix.** Unless the operator has chosen `--keep-old` or `--no-keep-old`, any field whose value is replaced and not kept blocks as `field_lost`, until `--discard` names it. A row or a timer that is only added does not. At first nor did a field that had been zero, until an independent test, by a model, lost which accounts were barred.
 
 **Tests.** `lost-field.txtar` and `TestARewriteKeepsWhatItDestroysOrHasItNamed`.
 
