@@ -29,6 +29,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Rehearsing an upgrade](rehearsal.md): real commands on the state that they met, and what blocks.
 - [What a rehearsal compares](what-a-rehearsal-compares.md): writes, outcomes and totals, and when it blocks.
 - [Keeping old rows by default](keeping-old-rows-by-default.md): when a rewrite keeps them, and when the operator must name what may go.
+- [A shadow for probation](a-shadow-for-probation.md): telling an old flaw from a row that new rules spoilt.
 - [Probation, rollback and schedules](probation.md): the state machine itself takes back rules that fail.
 - [Watching declines after an upgrade](watching-declines.md): what counts as a jump, and why one caller cannot force it.
 - [Sheets](sheets.md): prices in a section of the module, and reading what spreadsheets write.
@@ -83,12 +84,16 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Lanterna's rules](lanterna-rules.md): a tariff that is believable and can be checked.
 - [v5 keeps v6's duties](v5-keeps-v6s-duties.md): why a rollback leaves plans, expiry and SIMs going.
 - [One quota for each name](one-quota-for-each-name.md): refusing overlaps, in place of guessing what a report meant.
+- [What an account remembers](what-an-account-remembers.md): requests are known by age, whoever sent them.
+- [Lanterna beside earlier releases](lanterna-beside-earlier-releases.md): what stored modules keep it from mending.
 - [What a new project carries](new-projects.md): the real machine, as its test kit.
 
 **Disk and network**
 
 - [Where the log lives](log-store.md): Pebble, the one store that noticed all damage.
 - [Durable files](durable-files.md): one package writes them all.
+- [One owner of room](one-owner-of-room.md): who decides whether the state or the log may grow.
+- [Outlets](outlets.md): why the state remembers archives and topics.
 - [Damage at the end of the log](log-tail.md): telling a lost write from a torn one, without a second sync in each save.
 - [Snapshots on disk and in transit](snapshot-files.md): chained checksums, out of the log's way.
 - [Large snapshots](large-snapshots.md): many cores, a sweep that overtakes, derived paces, and the tools at 100 million accounts.
@@ -109,6 +114,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Opening level 5](opening-level-5.md): how a leader knows an earlier release, which guards stay, and what the released binary recorded.
 - [Changing the voters](changing-the-voters.md): a list in the state, rolls in the log, and three ways to stop for good.
 - [Who counts](who-counts.md): one definition of a voter that can help a majority now.
+- [What a replica's key can still do](what-a-replicas-key-can-still-do.md): the holes that were left, and why.
+- [Successors](successors.md): a caller's new name keeps its idempotency keys.
 - [Evidence for every right](evidence-for-every-right.md): a key is a voter's only on an operator's signature.
 - [A shorter gap](a-shorter-gap.md): where the time went when a site was lost, a leader stopped, or a disk was slow.
 - [Overload that ends](overload.md): a window in the client, and admission by throughput.
@@ -117,7 +124,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [One way in](one-way-in.md): one path and one tree of shares for every call, and overload with short timeouts.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
-- [Gateways compare their terms](gateways-compare-terms.md): settings that decide a price, compared through receipts.
+- [Gateways compare their terms](gateways-compare-terms.md): how settings that decide a price are kept alike.
 - [Diameter in its wire form](diameter-wire-form.md): messages are read and written in place.
 - [The gateway's units and dates](gateway-units-and-dates.md): units from its configuration, and no request without a date.
 - [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.

@@ -19,6 +19,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A write overtook those that the brokers had lost](a-write-overtakes-what-the-brokers-lost.md)
 - [Behind a proxy, a site's return stalled the cluster with handshakes that had been given up](abandoned-handshakes-stall-a-return.md)
 - [After a power cut, one halted voter of an abandoned history took the lead, and halted the other six](abandoned-history-after-a-power-cut.md)
+- [An absent archiver stopped a cluster on small disks, and left a gap on large ones](absent-archiver-stops-a-cluster-on-small-disks.md)
 - [A conversion that had been accepted was suspect again at the next pause](accepted-conversion-is-suspect-again.md)
 - [`voters add` with one cluster's credentials and another's folder stopped that other cluster](add-with-wrong-folder-stops-other-cluster.md)
 - [An address in another spelling was an unknown subscriber](address-in-another-spelling-is-an-unknown-subscriber.md)
@@ -26,10 +27,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An overshoot is billed on a neighbour's terms](an-overshoot-is-billed-on-a-neighbours-terms.md)
 - [An overshoot lets a top-up be granted twice](an-overshoot-lets-a-top-up-be-granted-twice.md)
 - [An overshoot takes an overtaken report's cover](an-overshoot-takes-an-overtaken-reports-cover.md)
+- [`--answers` could name the file of calls, and spoil it](answers-are-added-to-the-file-of-calls.md)
 - [`feed --archive --until now` ended wherever a stalled archive did](archive-feed-ignores-until-now.md)
 - [An archive's feed gave a replaced result under the new history's name](archive-feed-names-a-replaced-result.md)
 - [Any name that may read the archive could raise a false alarm, and hold the log](archive-reports-are-taken-on-trust.md)
 - [Slow snapshots left the archive's newest one further and further behind](archive-snapshots-fall-behind-for-ever.md)
+- [A new archive began in a place that only a silent replica remembered](archive-that-only-a-silent-replica-remembers.md)
 - [The archiver found a damaged segment, and raised no alarm](archiver-finds-a-damaged-segment-and-raises-no-alarm.md)
 - [A running archiver went on in whichever archive appeared at its path](archiver-follows-a-swapped-disk.md)
 - [The archiver said "ready" for an index that could not be restored](archiver-is-ready-too-soon.md)
@@ -37,6 +40,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An archiver left a gap although most voters had kept the log for it](archiver-makes-a-needless-gap.md)
 - [A running archiver did not notice that its archive had gone back](archiver-misses-an-earlier-copy.md)
 - [The archiver removed the only snapshot beyond a flaw](archiver-prunes-the-snapshot-beyond-a-flaw.md)
+- [The audit could not see an unknown call that was called refused](audit-misses-an-unknown-call-that-is-called-refused.md)
 - [The first Ctrl-C did not stop a backup that was being verified](backup-ignores-an-interrupt.md)
 - [`backup` and `export` failed on one replica's fault, or hung on it, although the others could serve](backup-never-tries-another.md)
 - [`backup` and `export` waited for a follower whose disk hung](backup-waits-for-a-hung-disk.md)
@@ -45,8 +49,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`call --batch` could not get lost answers from a distant voter](batch-cannot-ask-a-distant-voter.md)
 - [`call --batch` started a file with a line that was too large, and could never finish it](batch-check-misses-oversized-line.md)
 - [The same calls, exported again, all ran twice](batch-exported-again-pays-every-line-twice.md)
+- [A file of calls that began below level 5 runs again in another spelling](batch-from-before-the-raise-runs-again.md)
 - [`call --batch` gave up on answers that a voter remembered](batch-gives-up-on-remembered-answers.md)
+- [A file of calls ignored a lifetime that it could not have](batch-ignores-its-lifetime.md)
+- [A file of calls was not recognized once an upgrade had changed its method](batch-is-forgotten-when-its-method-changes.md)
 - [`call --batch` lost the answers that were on their way when a replica failed](batch-loses-answers-at-a-failure.md)
+- [A file's answers were lost to a restart, or to another caller's files](batch-loses-answers-to-a-snapshot.md)
 - [A batch lost answers when its replies grew](batch-loses-answers-when-its-replies-grow.md)
 - [`call --batch` lost answers although nothing had failed](batch-loses-large-answers.md)
 - [A repeat of `call --batch` reported no lost answers, though `--answers` had holes](batch-repeat-hides-holes.md)
@@ -65,10 +73,14 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A version outlasted its 101st failure, if those were bulky calls of a file](bulky-failures-outlast-a-probation.md)
 - [`go test` could show a cached pass after a change to the SDK](cached-pass-after-a-change.md)
 - [A call ran in a new history with the encoding of the lost one](call-runs-in-a-lost-encoding.md)
+- [A call that deleted a stuck record could read a row whose timer was overdue](call-that-deletes-a-stuck-record-reads-an-overdue-row.md)
 - [`rulebook call --key` ran twice if its replica stalled before the call began](call-waits-for-a-status-first.md)
+- [Release 1.3.0's `voters remove` exited with 0 after its removal was called off](called-off-removal-passes-for-success.md)
 - [A caller could plant bytes that the next start took for damage, or replayed as the log](caller-forges-log-records.md)
 - [An ordinary caller could roll back sound rules, by the bulk of its arguments](caller-undoes-an-upgrade.md)
 - [A caller with every method could not download a sheet](caller-with-every-method-cannot-download-a-sheet.md)
+- [Any write that was catching up stored its steps beyond the quota's overdraft](catching-up-outgrows-the-quota.md)
+- [`ccr` merged sessions whose names were not UTF-8](ccr-merges-sessions-that-are-not-utf8.md)
 - [`ccr --want 010` charged for eight](ccr-reads-a-padded-amount-as-octal.md)
 - [A change of sheet freed faulty code from its probation](change-of-sheet-frees-faulty-code-from-probation.md)
 - [A change of voters waited for ever if the voter that it talked to could not reach the learner](change-waits-at-a-voter-that-misses-the-learner.md)
@@ -80,16 +92,20 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The Go client took a slow upload for a dead connection](client-closes-a-live-connection-during-a-slow-upload.md)
 - [The Go client kept the descriptions of a lost history's versions](client-keeps-lost-descriptions.md)
 - [Where observers outnumbered voters, the Go client never took a `not_relayed` call to a voter](client-never-takes-an-unlisted-call-to-a-voter.md)
+- [Every call of a Go client of 1.2.0 timed out under rules with parts](client-of-1.2.0-times-out-under-rules-with-parts.md)
 - [After an override, a client could follow a list of voters that the cluster had given up](client-takes-a-list-left-behind.md)
 - [The command line made one name or key of two that were not UTF-8](command-line-merges-names-and-keys.md)
 - [`rulebook console` gave any local user every record and the whole feed](console-filter-is-bypassed.md)
+- [The console showed a stopped cluster as healthy](console-shows-a-stopped-cluster-as-healthy.md)
 - [`rulebook console` stayed with a replica that was cut off](console-stays-with-a-cut-off-replica.md)
 - [A keyed call that waited for a frozen replica's handshake ran a second time](copy-waits-for-its-handshake.md)
 - [A copy with a long deadline runs twice, and no replica can prevent it](copy-with-a-long-deadline-runs-twice.md)
 - [The documented recovery from a failed change of layout spoilt the remaining records](corrected-rules-keep-the-bad-conversion.md)
+- [An undated report of a crowded-out session was not charged](crowded-out-session-reports-for-nothing.md)
 - [A cut-off replica gave a revoked caller the feed and every record](cut-off-replica-gives-records-to-revoked.md)
 - [A voter that lagged answered calls while it was cut off from every other voter](cut-off-voter-answers.md)
 - [A running archiver stopped at a damaged last segment](damaged-last-segment-stops-a-running-archiver.md)
+- [A record whose length or slot was damaged in memory ended the process](damaged-length-or-slot-ends-the-process.md)
 - [A damaged salvaged feed was believed](damaged-salvaged-feed-is-believed.md)
 - [A dated request was charged twice across an upgrade, or a rise of `--keep-events`](dated-event-charged-twice.md)
 - [In two ways, a Diameter request with an Event-Timestamp was charged twice](dated-request-is-charged-twice.md)
@@ -99,6 +115,8 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A voter that was heard, but heard nobody, was never excused](deaf-voter-is-never-excused.md)
 - [A debit in money was charged as one message](debit-in-money-is-charged-as-one-message.md)
 - [A replica without a majority described a version by its number](describe-by-number-needs-no-majority.md)
+- [The alarm of a short disk lagged by one snapshot](disk-alarm-lags-by-a-snapshot.md)
+- [Four ways in which a replica misjudged its own disk](disk-guards-fail-open.md)
 - [A dry run passed a misspelt `--expect-rise`](dry-run-passes-a-misspelt-expect-rise.md)
 - [`upgrade --dry-run` passed upgrades that were then refused](dry-run-passes-a-refused-upgrade.md)
 - [A row that an earlier upgrade kept left a record stuck for good](earlier-kept-row-leaves-a-record-stuck-for-good.md)
@@ -119,7 +137,9 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A failed save of the voters or the revoked names was not tried again](failed-save-counts-as-done.md)
 - [An archiver that kept failing removed every upload of the other](failing-archiver-deletes-the-others-snapshots.md)
 - [A fast clock has a request charged twice across the upgrade from release 1.1.0](fast-clock-charges-twice-across-upgrade.md)
+- [A fast clock's dates locked an account out under a new name](fast-clock-locks-out-a-new-name.md)
 - [A fast network clock had a copy charged to the SIM's next holder](fast-network-clock-charges-a-copy-to-the-sims-next-holder.md)
+- [Voters with fast timers moved logged time ahead when they returned from a cut](fast-timers-return-from-a-cut.md)
 - [A replica's feed and status kept a result that a `resolve` had replaced](feed-keeps-a-replaced-result.md)
 - [A reader of the feed did not hear of changes of voters, and lost the cluster](feed-reader-loses-the-cluster.md)
 - [After an outage, a reader of the feed stayed long with a silent replica](feed-reader-stays-patient.md)
@@ -134,9 +154,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A voter whose override came to nothing halted when it returned, although it held nothing that was lost](founder-returns-late.md)
 - [`voters add` at the address of a former front door failed halfway, and could not be repeated](front-door-address-breaks-voters-add.md)
 - [A replica that stood still calls a sound request bad](frozen-replica-calls-a-body-late.md)
+- [An archive whose volume was full was never pruned, whatever its `--keep`](full-archive-never-prunes.md)
+- [A full memory refused resends and deletes, and let sweeps, modules and jobs through](full-memory-refuses-resends-and-not-sweeps.md)
 - [With the quota overdrawn, a key whose timer repeats could soon not be deleted](full-quota-locks-a-key-whose-timer-repeats.md)
 - [A full quota refused reads in a migration](full-quota-refuses-reads.md)
 - [A gateway under a new name charged dated copies again](gateway-under-a-new-name-charges-a-dated-copy-again.md)
+- [Gateways under different names could disagree in silence](gateways-under-two-names-disagree.md)
 - [A founder gave up an era that another voter held, and the cluster did not recover from a later power cut](given-up-era-stops-the-cluster-after-a-power-cut.md)
 - [The Go client dropped the fields behind an embedded pointer](go-client-drops-embedded-pointers.md)
 - [A Go client kept a dead second connection](go-client-keeps-a-dead-second-connection.md)
@@ -147,7 +170,9 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Grants lost their cover in the upgrade from release 1.1.0](grants-lose-cover-across-upgrade.md)
 - [In four ways, a grant of Lanterna's that was used in time went unpaid](grants-lose-their-cover.md)
 - [A roomy disk refused new records while an old snapshot was removed](growth-counts-twice-against-the-disk.md)
+- [Floods over gRPC and streams still starved a replica, and so did hang-ups](grpc-and-stream-floods-starve-a-replica.md)
 - [A call that lay behind unread replies was dated afresh](grpc-call-behind-unread-replies-is-dated-afresh.md)
+- [A low quota turned off the guard on memory, and the guard paged nobody](guard-on-memory-is-lifted-or-unheard.md)
 - [While the quota of long receipts was full, one event made the gateway refuse every session](gy-full-event-quota-refuses-all-sessions.md)
 - [A Diameter grant is charged in another unit](gy-grant-is-charged-in-another-unit.md)
 - [Two services of one rating group were granted the same money twice](gy-grants-exceed-balance-in-one-rating-group.md)
@@ -163,6 +188,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A halted replica never learned of a revocation, and gave the revoked name all later data](halted-replica-never-learns-of-revocations.md)
 - [A hand-over let an override that had come to nothing rename the history](hand-over-lets-a-vain-era-spread.md)
 - [A list with no header lost its first key](headerless-list-loses-its-first-key.md)
+- [An heir behind a stalled link deposed a leader that had gone on](heir-behind-a-stalled-link-deposes-the-leader.md)
 - [Naming an answer's history raced with a change to the list of voters](history-named-in-a-race.md)
 - [HTTP/1 requests with thousands of headers took ten times the memory budget](http1-headers-escape-the-budget.md)
 - [Over HTTP/2, the feed and the answers to calls overwrote each other](http2-feed-and-answers-share-a-buffer.md)
@@ -176,14 +202,19 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A joint report takes the cover of one that it has overtaken](joint-report-takes-an-overtaken-reports-cover.md)
 - [A caller made a replica take 2.6 GB with 64 MiB of JSON](json-arguments-escape-the-budget.md)
 - [After a topic gained partitions, consumers dropped unread charges](kafka-added-partitions-drop-charges.md)
+- [A job's steps that release 1.3.0 had sent were booked twice](kafka-books-a-jobs-steps-twice-after-the-roll.md)
 - [An exporter that was behind at an override had to skip writes](kafka-cannot-catch-up-across-an-override.md)
 - [After an override that lost archived writes, the exporter could not fill in the kept ones](kafka-cannot-catch-up-after-a-lossy-override.md)
+- [A consumer that began at a lagging exporter's record ignored the partition for good](kafka-consumer-begins-at-a-laggards-record.md)
 - [A consumer booked a reversed write again](kafka-consumer-books-a-reversed-write-again.md)
 - [`kafka --archive` delivered the writes of another cluster's archive](kafka-delivers-another-historys-archive.md)
 - [The exporter named an index that it had only read](kafka-error-names-an-index-that-was-never-delivered.md)
 - [`rulebook kafka` exited if its brokers were away behind a proxy](kafka-exits-behind-a-proxy.md)
+- [The Kafka exporter exited if its archive's folder was away](kafka-exits-if-its-archives-folder-is-away.md)
 - [An exporter resumed from another filter's cursor](kafka-exporter-resumes-from-another-filters-cursor.md)
+- [An exporter that had lost its cursor sent records that consumers drop](kafka-forgets-its-reset-with-its-cursor.md)
 - [After Kafka refused a batch, later writes overtook it](kafka-later-writes-overtake-refused-ones.md)
+- [The exporter made a lost topic again with too few partitions, and sent nothing more](kafka-makes-a-lost-topic-too-small.md)
 - [`kafka --after now` skipped the writes that were made while it waited for the brokers](kafka-now-moves-while-it-waits.md)
 - [The exporter panicked when it was stopped while it read from the archive](kafka-panics-while-filling-from-the-archive.md)
 - [After an override, Kafka's documented consumer dropped the new history's writes](kafka-repeats-across-histories.md)
@@ -192,21 +223,29 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An exporter that was behind at a restore skipped confirmed writes](kafka-skips-its-backlog-after-a-restore.md)
 - [The steps for Kafka after a salvage lost writes that were kept](kafka-steps-after-a-salvage-lose-kept-writes.md)
 - [One declined call stopped `rulebook kafka` for good](kafka-stopped-for-good-by-one-call.md)
+- [The exporter stopped if the log that could confirm an archive had been trimmed](kafka-stops-once-the-confirming-log-is-trimmed.md)
 - [`rulebook kafka` took a failure of the store for another cluster's archive](kafka-takes-a-store-error-for-another-cluster.md)
+- [The Kafka exporter took a loss of both topics for a first run](kafka-takes-a-whole-loss-for-a-first-run.md)
 - [After four clocks had jumped ahead, `archive --keep` removed what it must keep](keep-follows-wrong-clocks.md)
 - [A keyed call that waited in a frozen replica's socket ran a second time](keyed-call-runs-twice-after-a-freeze.md)
+- [Keys were counted as records](keys-are-counted-as-records.md)
 - [A key that is no present voter's could halt or lead a replica that did not serve](keys-that-no-list-ends.md)
 - [A killed archiver's upload took the room of every later snapshot](killed-archiver-fills-its-disk.md)
+- [A killed `rejoin` split a history between two folders](killed-rejoin-splits-a-history.md)
 - [A kilobyte that was reported in pieces could go unpaid](kilobyte-in-pieces.md)
 - [Lanterna's modules could not replace those of release 1.1.0](lanterna-cannot-replace-its-last-release.md)
 - [Below format level 3, a copy that was sent just before `kept_until` could run again](last-minute-at-level-2.md)
 - [A learner's key could still crash every voter, through one on an empty disk](last-term-through-an-empty-disk.md)
+- [A late copy charged an event that had got 4012](late-copy-charges-a-refused-event.md)
 - [A snapshot of a lost history that landed after an override was shown and backed up as the new history's](late-copy-of-a-lost-history.md)
 - [A late copy of a Diameter request was charged again, and a late report was not charged at all](late-diameter-requests.md)
+- [An exporter that stopped late undid a reset](late-exporter-undoes-a-reset.md)
+- [A founder that returned late renamed the history](late-founder-renames-the-history.md)
 - [A grant that was answered late stayed valid after its reservation had gone](late-grant-outlasts-its-cover.md)
 - [A late packet from a dead boot makes a good witness count for nothing](late-packet-voids-a-witness.md)
 - [A late session was refused though its account had forgotten nothing](late-session-is-refused-though-nothing-was-forgotten.md)
 - [After one slow batch, the leader ordered nothing for minutes or days](leader-sleeps-for-hours.md)
+- [A withdrawn vote refused an activation, and a rewrite could outgrow a voter that did not rehearse](leads-about-upgrades.md)
 - [A learner's key could depose every leader as soon as it was elected](learner-deposes-every-leader.md)
 - [A learner's key could make a voter answer its clients with other calls' receipts](learner-forges-a-voters-parcels.md)
 - [A learner could make every `resolve` lapse](learner-holds-up-every-resolve.md)
@@ -235,6 +274,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`status --may-restart` approved a voter that every answer needed](may-restart-approves-a-needed-voter.md)
 - [`status` approved a restart during which every call got `disk_full`, and was content while they did](may-restart-approves-a-restart-that-brings-disk-full.md)
 - [`status --may-restart` counted a voter whose disk hung](may-restart-counts-a-voter-whose-disk-hangs.md)
+- [Memory rose by more than a packed module for each upgrade](memory-rises-by-more-than-a-module.md)
 - [A mended host's old word that it could not run a module failed the next upgrade](mended-hosts-old-refusal.md)
 - [A missed renewal shortened a bundle that was bought later](missed-renewal-shortens-a-bundle-bought-later.md)
 - [A mistyped `--home-mcc` billed home as the world](mistyped-home-mcc-bills-home-as-the-world.md)
@@ -246,12 +286,14 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`voters move` said that nothing was changed, after it had made a step](move-says-that-nothing-was-changed.md)
 - [A power cut destroyed an archive that had just been moved](moved-archive-is-lost-in-a-power-cut.md)
 - [A disk that had moved since it last ran 1.1.0 was vouched for without force](moved-disk-from-1.1.0-needs-no-force.md)
+- [Moving the voters left a gap in an archive that was behind](moving-voters-leaves-a-gap-in-an-archive-that-is-behind.md)
 - [A caller whose name was later given to a voter could never be revoked](name-that-can-never-be-revoked.md)
 - [A key that was reused for another command got the first one's answer, once in 2^32 times](narrow-fingerprint.md)
 - [A new disk kept no log for an archive whose archiver was down](new-disk-keeps-no-log-for-an-archive.md)
 - [One fast event locked an account out under a new caller's name](new-name-locks-out-an-account-that-saw-a-fast-clock.md)
 - [A log in a newer format of Pebble was discarded as damaged](newer-pebble-format-counts-as-damage.md)
 - [A change of voters was refused for one that had just ended](next-change-planned-from-a-stale-list.md)
+- [Two archives that were not being written paged nobody](no-page-for-an-archive-that-is-not-written.md)
 - [A version that made a method read-only was not rolled back](no-rollback-after-a-method-turns-read-only.md)
 - [Addresses of observers could make every greeting too large](observer-addresses-break-every-handshake.md)
 - [An observer whose disk hung filled its memory without bound](observer-with-a-hung-disk.md)
@@ -261,13 +303,17 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One observer with too small a disk kept every new observer beneath it from serving](observers-wait-beneath-a-barren-parent.md)
 - [A cluster that began below level 3 let an observer's key call anything, for as long as nobody set a list](old-cluster-lets-observers-call-anything.md)
 - [A change of voters does not reach a caller's folder, nor the wait of release 1.0.0](old-files-miss-new-voters.md)
+- [One caller rolled back a sound version, with calls that every version fails](old-flaw-in-a-row-rolls-back-a-sound-version.md)
 - [The earlier gateway gets 4010 beside rating groups that have moved](old-gateway-gets-4010-beside-moved-rating-groups.md)
 - [A leader from before an outage overtook a `vouch`, so answers were lost and the history kept its name](old-leader-overtakes-a-vouch.md)
+- [Old rows that were kept by default failed legal writes, and left large records stuck](old-rows-take-a-keys-room.md)
 - [Old data with a layout scheduled behind a migration answered nothing until that migration ended](old-schedule-stops-the-cluster.md)
 - [An idle archiver's old seal passed for a new history's](old-seal-passes-for-a-new-historys.md)
 - [The alarm for a stopped archiver blamed a trouble that had passed](old-trouble-hides-a-stopped-archiver.md)
 - [A vouched voter's old witness let two commands share one index of one history](old-witness-in-a-new-history.md)
 - [One 404 from a balancer made a gap in the archive](one-404-makes-a-gap-in-the-archive.md)
+- [One compilation that went wrong lasted until a restart](one-bad-compilation-lasts-for-good.md)
+- [One batch that rewrote much of the state needed that much memory again](one-batch-holds-much-of-the-state.md)
 - [In a migration, one call of hostile rules can hold every replica for seconds](one-call-converts-for-seconds.md)
 - [One caller could have everybody's writes refused, and held the long quota for thirty days after it was revoked](one-caller-fills-the-receipts.md)
 - [In a cluster that had grown, one fast clock moved logged time for good](one-fast-clock-moves-the-time-and-a-key-pays-twice.md)
@@ -277,19 +323,26 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One voter's word revoked a name for good at a replica that did not serve](one-voters-word-revokes-for-good.md)
 - [Open HTTP calls alone could fill the budget, and have connections closed](open-calls-fill-the-budget.md)
 - [A shortage of open files still halted a voter that was new to its machine](open-files-still-halt-a-new-voter.md)
+- [A gateway with other terms started after an outage](other-terms-start-after-an-outage.md)
 - [A voter that ran out of open files halted until it was restarted](out-of-open-files-halts-a-voter.md)
 - [Timers that stayed overdue through many upgrades made all calls wait for the compiler](overdue-timers-outlast-the-compiled-modules.md)
 - [A power cut during an override stopped the cluster, even when every voter returned on its true disk](override-cut-short.md)
+- [An override from another operator's folder, or a restore, lost a revocation](override-from-another-folder-loses-a-revocation.md)
 - [An override let a revoked caller back in](override-lets-a-revoked-caller-back-in.md)
 - [A report that 65 requests had overtaken got 2001, and was not charged](overtaken-report-gets-2001-uncharged.md)
+- [Overwrites that compress worse filled every disk](overwrites-that-compress-worse-fill-every-disk.md)
 - [An archiver's own abandoned upload took the room of every later snapshot](own-abandoned-upload-blocks-every-snapshot.md)
 - [A name that exceeded its pace got no answer at all, even after it had stopped](pace-debt-locks-a-name-out.md)
 - [An index with a leading zero was read as octal](padded-index-is-read-as-octal.md)
 - [A key with a space at its end ran twice](padded-key-runs-twice.md)
 - [A voter that had halted for a failed log panicked when its leader's connection closed](panic-after-a-failed-log.md)
+- [Revocations that ran at the same time overwrote each other's notes](parallel-revocations-are-not-repeated-after-a-vouch.md)
 - [An override failed, or began a history every second, while one of its voters caught up](pardon-of-a-laggard.md)
+- [A process that stood still blamed its disk](pause-is-blamed-on-the-disk.md)
+- [A paused gateway answered 5012 to the very copy that it had charged](paused-gateway-denies-its-own-charge.md)
 - [An observer that had been paused gave a revoked caller the feed for another ten seconds](paused-observer-renews-its-lease.md)
 - [A paused migration's progress left out what calls had converted](paused-pass-shows-stale-progress.md)
+- [Two requests had the wrong permission, and no test asked](permissions-that-no-test-asked-about.md)
 - [A pooled account cuts calls in the upgrade](pooled-account-cuts-calls-in-the-upgrade.md)
 - [A pooled account's session gets 4010 in the upgrade](pooled-session-gets-4010-in-the-upgrade.md)
 - [A power cut after init emptied the .gitignore that guards the keys](power-cut-after-init-lets-git-take-the-keys.md)
@@ -311,6 +364,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The quotas can allow more than the machines' memory holds](quotas-above-the-memory.md)
 - [`rulebook quotas` showed a cut-off replica's figures as the cluster's](quotas-shows-a-cut-off-replicas-stale-figures.md)
 - [`level --raise` did not check archivers](raise-does-not-check-archivers.md)
+- [A raise in mid-migration locked sound accounts, and then ran the code that had been repaired](raise-gives-repaired-timers-their-wrong-code-back.md)
 - [A raise passed over an archiver that the voters had only heard of](raise-ignores-an-archive-known-by-hearsay.md)
 - [`level --raise` and `quotas` passed over an observer that nobody fed](raise-passes-an-unfed-observer.md)
 - [The raise to level 5 brought back timers' code that a repair had replaced](raise-to-level-5-undoes-a-repair-of-timers.md)
@@ -324,10 +378,14 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An event that paid nothing got 2001](refused-event-gets-2001.md)
 - [After one refused upgrade, the lead never moved again](refused-module-pins-the-leader.md)
 - [After a large batch, a rehearsal had only a few hundred calls](rehearsal-after-a-large-batch-has-few-calls.md)
+- [In mid-roll, a sound repair was blocked as `disagreement`](rehearsal-disagrees-beside-an-earlier-release.md)
+- [A rehearsal took disks for endless unless they were nearly full](rehearsal-overlooks-the-disks.md)
 - [A rehearsal passed a monthly renewal that panics](rehearsal-passes-a-renewal-that-panics.md)
 - [A rehearsal passed a reply that Go callers could not read](rehearsal-passes-a-reply-that-go-callers-cannot-read.md)
 - [A rehearsal passed rules that then refused every call in JSON](rehearsal-passes-rules-that-refuse-every-json-call.md)
+- [A rehearsal passed timers that took every subscriber's credit a week early](rehearsal-passes-timers-that-fire-at-other-times.md)
 - [A rehearsal passed calls, prices and failures that it had not compared](rehearsal-passes-what-it-left-out.md)
+- [A rehearsal passed methods and timers that it never ran](rehearsal-passes-what-it-never-ran.md)
 - [A rehearsal left out keys with many overdue timers](rehearsal-skips-keys-that-are-catching-up.md)
 - [After a rotation, a voter on a new machine had no proof of its promotion](reissued-voter-loses-its-promotion.md)
 - [A replica kept a revocation that an override had lost](rejoin-keeps-a-lost-revocation.md)
@@ -342,6 +400,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A repair put the conversion before overdue timers](repair-of-a-migration-drops-overdue-timers.md)
 - [A repair during a job swapped the job and a retried timer](repair-runs-a-job-and-a-timer-in-either-order.md)
 - [A repair lifted the pause of the sweep](repair-unpauses-the-sweep.md)
+- [A repair's plan said that the active rules refused calls that they answered](repairs-plan-misreports-the-active-rules.md)
 - [Below level 3, a repair that was run twice defeated its probation](repeated-repair-defeats-rollback.md)
 - [Running an upgrade twice made its rollback return to the same rules](repeated-upgrade-defeats-rollback.md)
 - [An upgrade that was run twice passed rules that declined every call](repeated-upgrade-passes-rules-that-decline-every-call.md)
@@ -349,6 +408,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A report on one service did not draw on a grant that was made to several](report-on-part-of-a-grant-is-uncovered.md)
 - [A request that ran out of fuel lost its usage](request-out-of-fuel-loses-its-usage.md)
 - [A resend of a removed method was refused in its key's last minute](resend-refused-in-a-keys-last-minute.md)
+- [A call ran again when its application resent it under a new name](resend-under-a-new-name-runs-again.md)
 - [`resolve` contradicted what a learner or an observer had released](resolve-contradicts-an-observer.md)
 - [`resolve` contradicted an answer that had been given](resolve-forgets-an-answer.md)
 - [The snapshot of a `resolve` that was overtaken passed as attested](resolve-overtaken-keeps-its-snapshot.md)
@@ -371,6 +431,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`revoke` left out its alarm of void promotions if the replica stalled just then](revoke-omits-its-alarm-after-a-stall.md)
 - [A replica that reached nobody answered revoked archivers and observers](revoked-archivers-and-observers-are-answered.md)
 - [A revoked caller made a replica take 2.8 GB, with gRPC requests that it may not make](revoked-caller-escapes-the-budget-by-grpc.md)
+- [A revoked caller's receipts left the others an eighth of the quota for 25 hours](revoked-callers-receipts-shut-out-the-rest.md)
 - [A replica that reaches no voter still obeys a revoked name](revoked-name-at-a-replica-that-reaches-nobody.md)
 - [A majority did not serve once the operator who had promoted two of it was revoked](revoked-signer-stops-a-majority.md)
 - [A rewrite could grow the records to many times their quota, and its rehearsal passed](rewrite-outgrows-the-quota-unseen.md)
@@ -408,21 +469,26 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An idle archiver chained on to a segment that had been replaced](second-archiver-breaks-the-chain-after-a-rewrite.md)
 - [A call that began again was given its answers by position alone](second-attempt-of-a-call-is-replayed-by-position.md)
 - [A second caller pushed the disks' ceiling up, until every call got `disk_full`, and that did not end](second-caller-ratchets-the-disk-ceiling-until-disk-full.md)
+- [A second newcomer was admitted while a move waited for its learner](second-newcomer-is-admitted-in-mid-move.md)
 - [A second `vouch` passed over an observer of the first history](second-vouch-passes-over-an-observer.md)
 - [`serve --data` on a folder that was no replica's moved its files away, and deleted the large ones](serve-destroys-a-foreign-folder.md)
 - [A service released the grant of the rating group with its number](service-releases-a-rating-groups-grant.md)
+- [A sheet dropped the rows above its header, and misread others](sheet-drops-the-rows-above-its-header.md)
 - [A price file was keyed by its row numbers](sheet-is-keyed-by-the-wrong-column.md)
 - [A sheet refused the documented guard for zeros](sheet-refuses-the-documented-guard-for-zeros.md)
 - [A sheet's title was taken for its header](sheet-title-is-taken-for-the-header.md)
 - [A cluster can have only 63 voters in its life](sixty-three-voters.md)
+- [A voter that had slept through a growth let two fast clocks of five move logged time](sleeping-voter-moves-the-time.md)
 - [A slow backup replaced a newer one of the same name](slow-backup-replaces-a-newer-one.md)
-- [With a slow clock, a new history's writes may look like repeats in Kafka](slow-clock-lowers-kafka-order.md)
+- [With a slow clock, a new history's writes looked like repeats in Kafka](slow-clock-lowers-kafka-order.md)
+- [A request from a slow clock got 2001 under a used number, and was not charged](slow-clock-reuses-a-number-for-nothing.md)
 - [After a restart with a slow clock, a keyed call ran twice](slow-clock-runs-a-key-twice.md)
 - [A copy of a snapshot was cut off although it was getting on](slow-copies-are-cut-off-for-ever.md)
 - [A slow copy of a snapshot let the log fill a voter's disk](slow-copy-fills-a-voters-disk.md)
 - [A voter that is slow to die is never excused](slow-death-is-never-excused.md)
 - [With slow disks the leader could never be removed, and that blocked every other change of voters](slow-disks-leader-cannot-leave.md)
 - [On a slow link, a reader of the feed dialled again and again, and fell behind](slow-feed-reader-falls-behind.md)
+- [A restore used a snapshot that only its name tied to the archive](snapshot-does-not-name-its-archive.md)
 - [Once four clocks had been ahead, no replica wrote a snapshot or trimmed its log](snapshots-stop-after-wrong-clocks.md)
 - [A sheet with a free row was refused for a decimal comma](sound-sheet-with-a-free-row-is-refused.md)
 - [After two voters of three had miscomputed, the sound one waited for a snapshot](sound-voter-waits-for-a-snapshot.md)
@@ -432,6 +498,8 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The statement left out renewals, jobs and charges by IMSI](statement-leaves-out-renewals-and-imsi-charges.md)
 - [The status advised `resolve` for a moment before it could be used](status-advises-resolve-too-soon.md)
 - [`status` called the only voter between two sites spare](status-calls-the-only-bridge-spare.md)
+- [`status` was content while the disks of a majority hung](status-is-content-while-a-majority-of-disks-hang.md)
+- [`status` promised recovery from a power cut by what one voter could reach](status-promises-a-power-cut-from-one-voters-view.md)
 - [`status` counted on a witness that had been deleted](status-promises-a-restart-after-the-witness-is-gone.md)
 - [After an override had lost the first removal, commands kept the lost list of voters](status-wait-misses-a-voter-after-a-lost-removal.md)
 - [The manual had readers drop a step that ran again with another result](step-that-runs-again-differently-is-dropped-as-a-copy.md)
@@ -442,6 +510,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A stopped gateway dropped its requests after five seconds](stopped-gateway-drops-its-requests-after-five-seconds.md)
 - [One jump of the store's clock made an archive lose its past](store-clock-jump-prunes-archive.md)
 - [A write that was answered ok could leave a record that nothing could read, convert or delete](stored-record-can-never-be-read.md)
+- [A stored request got `too_late`, and an undated copy was charged again](stored-request-gets-too-late.md)
 - [A stranger made a replica take several times its budget, in unfinished handshakes](strangers-handshakes-escape-the-budget.md)
 - [A stranger with no credentials kept voters at different sites from connecting](strangers-keep-voters-apart.md)
 - [A change of voters that lost its new majority was blamed on restarts](stuck-change-of-voters-is-blamed-on-restarts.md)
@@ -460,14 +529,18 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A copy from a fast clock was declined as another request](true-copy-from-a-fast-clock-is-called-number-reused.md)
 - [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](two-archivers-race-with-retention.md)
 - [Two different names in a JSON call reached the rules as one](two-names-in-json-become-one-account.md)
+- [An undated copy was charged to its SIM's next holder](undated-copy-follows-its-imsi.md)
 - [An undated event is forgotten at once after events from a fast clock](undated-event-is-forgotten-at-once.md)
 - [One undated event made a backlog free](undated-event-makes-a-backlog-free.md)
+- [An undated update under a used number got 2001, and was not charged](undated-update-under-a-used-number.md)
 - [The undo log kept a copy of a record for every write, so one burst took gigabytes](undo-log-takes-gigabytes.md)
 - [A reader that named no history missed a restore](unnamed-reader-misses-a-restore.md)
+- [A rotation that could not reach the cluster gave a removed voter a new key](unreached-rotation-renews-a-removed-voter.md)
 - [A segment that gave an I/O error stopped all later snapshots](unreadable-segment-stops-snapshots.md)
 - [A restore to an index gave a state that the cluster never had](until-index-is-never-checked.md)
 - [`upgrade` said that the rules were not changed, and then a stray copy changed them](upgrade-forgets-a-stray-copy.md)
 - [An upgrade put off every expiry by a year](upgrade-from-130s-v6-voids-every-notice.md)
+- [An upgrade from release 1.3.0's v6 put off every notice](upgrade-puts-off-the-notices-of-1.3.0.md)
 - [A `usage` whose id equalled that of a session's reservations removed one in the tariff, and all in the model](usage-id-equals-a-sessions.md)
 - [An override that had come to nothing changed the history's name when its founder returned](vain-override-changes-the-name.md)
 - [An archive's folder that went during a write was made again](vanishing-folder-is-made-again.md)
@@ -485,12 +558,16 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`vouch` and `salvage` missed an observer that held answered writes](vouch-and-salvage-miss-the-observers.md)
 - [`vouch` took a failed question for nothing to lose](vouch-ignores-a-failed-question.md)
 - [`vouch` lost an answered write without asking for `--accept-loss`](vouch-loses-without-consent.md)
+- [`vouch` needed no `--force` for disks that lacked a move in the operator's own file](vouch-overlooks-a-lost-change-of-voters.md)
 - [`vouch` said that a cluster did not serve, while it did](vouch-says-a-serving-cluster-does-not.md)
 - [`vouch` said that a learner was ahead of the voter that fed it](vouch-takes-a-learner-for-ahead.md)
 - [A witness that a vouched voter left on another machine could undo the override's answers](vouched-voter-left-a-witness.md)
 - [`status --wait` could succeed, and print that a voter does not serve](wait-succeeds-and-shows-a-missing-voter.md)
 - [5000.0 was refused as not a whole number](whole-number-with-a-point-is-refused.md)
 - [A valid module of 3 KB halted every replica, and one of 41 KB took 1.6 GB to compile](wide-calls-halt-every-replica.md)
+- [After rival overrides, a wiped voter took the rival's term](wiped-voter-takes-a-rivals-term.md)
 - [A gateway that had stood still gave out a grant whose reservation had expired](woken-gateway-grants-without-cover.md)
+- [Overwrites during a snapshot took a replica beyond its memory](writes-during-a-snapshot-outgrow-the-memory.md)
 - [`upgrade --yes` accepted a final rewrite that emptied a field](yes-accepts-a-final-rewrite-that-empties-a-field.md)
+- [Where the old rows did not fit, `upgrade --yes` accepted a rewrite that garbled a field](yes-accepts-a-final-rewrite-that-garbles-a-field.md)
 - [Arguments full of zeros held up the log](zeros-hold-up-the-log.md)

@@ -13,6 +13,13 @@ Independent tests, by models, ran the real programs. Their finds are in [the not
 | A crash between a new history's snapshot and its log | 21 kills halted nobody, but may have missed the moment |
 | A pooled account beyond a key's 64 KiB | 250 sessions took 40 KiB |
 | The roll from 1.3.0, its way back, and the raise | Twice on three voters, under load and kills: no fork, and all 4,241 tracked writes stayed. Backups and archives of levels 1 to 3 restored, rose to 5, and exported as under 1.3.0 |
+| A call to a destroyed cluster that took two minutes to give up | It was two calls. The drill sends some copies only once the first has ended, and each has its own minute. The restored cluster was found at 130 s as usual, and at 70 s with no copies |
+| Diameter under faults, and a skewed clock | 303,000 requests under 646 faults, and 79 jumps of the clock by up to a year: no double charge |
+| The Go client, HTTP and gRPC, and up to 56 observers | 730,000 writes under about 90 faults. 295,000 lines of the feed matched Kafka through 24 losses at the brokers, and 107 files of calls came through 222 interruptions |
+| Steps through upgrades, and seven rolls from 1.3.0 with a raise | 635,000 writes, 512,000 steps and 182 versions, against a model |
+| Changes of voters, up to nine | 49 episodes under cuts, pauses, old or empty disks and wrong clocks. 48 resends near their keys' expiry |
+| True power cuts | 68 after moves or rotations, 67 on full disks of 1.5 GB, 41 in `vouch` and 27 in `salvage` |
+| Archives in MinIO, exports and restores | 56 faults on two archivers, 100 exports against a model, and 28 restores, half of them from 1.3.0 |
 
 ## Not tried, or not explained
 
