@@ -96,3 +96,23 @@ func TestANameTooLongForAKeyIsStillDeclined(t *testing.T) {
 	book.Call("transfer", tariff.Transfer{Account: "ada", To: long, Amount: 1}).Declined("bad_account")
 	book.Call("credit_control", tariff.CreditRequest{Account: tariff.IMSIPrefix + long}).Declined("unknown_account")
 }
+
+// busyPools returns a book with 32 pooled accounts, each of which has 200 sessions and as many events.
+func busyPools(t *testing.T, version string) *sdktest.Book {
+	book := sdktest.Start(t, "../"+version)
+	book.Call("provision", `{"first": 1, "count": 32, "pooled_every": 1}`).OK(nil)
+	for i := range uint64(32 * 200) {
+		for _, kind := range []string{"initial", "event"} {
+			r := madeNow(book, kind, i, 0, seconds(0, 1))
+			r.Account = fmt.Sprint(1 + i%32)
+			book.Call("credit_control", r).OK(nil)
+		}
+	}
+	return book
+}
+
+func TestARangeOfBusyAccountsIsEnrolledAndLeftAlone(t *testing.T) {
+	book := busyPools(t, "v6")
+	book.Call("enrol", `{"first": 1, "count": 32, "offer": "data-month"}`).OK(`{"enrolled": 32}`)
+	book.Call("provision", `{"first": 1, "count": 32}`).OK(`{"opened": 0}`)
+}

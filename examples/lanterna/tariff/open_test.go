@@ -3,6 +3,7 @@ package tariff_test
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
 	"example.com/rulebook/internal/proof/known"
@@ -58,5 +59,29 @@ func TestACopyUnderAnUnrelatedNameIsNotChargedAgainJustAfterTheUpgrade(t *testin
 	}
 	if used := copiedAcrossTheUpgrade(t, earlier, 17, 0); used != 17 {
 		t.Errorf("17 messages were charged as %d", used)
+	}
+}
+
+func TestARangeOfBusyAccountsIsLeftAloneBeforeV6(t *testing.T) {
+	if known.Bug(t, "got failed out_of_") {
+		return
+	}
+	busyPools(t, "v1").Call("provision", `{"first": 1, "count": 32}`).OK(`{"opened": 0}`)
+}
+
+func TestASecondBacklogIsChargedAfterALongOneOfTheSameTime(t *testing.T) {
+	if known.Bug(t, "got declined too_late") {
+		return
+	}
+	n := newNetwork(t)
+	var first []tariff.CreditRequest
+	second := n.request("event", 999, 0, oneText)
+	second.Made++
+	for session := range uint64(400) {
+		first = append(first, n.request("event", session, 0, octets(0, 1)))
+		n.wait(3 * time.Second)
+	}
+	for _, r := range append(first, second) {
+		n.send(r).OK(nil)
 	}
 }

@@ -58,13 +58,20 @@ func (o *office) enrol(tx tx, args Enrolment) (reply Enrolled, _ error) {
 	}
 	for n := range uint64(args.Count) {
 		name := strconv.FormatUint(args.First+n, 10)
-		if _, exists := tx.Get(name); exists {
+		exists := o.isInUse(tx, name)
+		if !exists {
+			_, exists = tx.Get(name)
+		}
+		if exists {
 			o.give(tx.At(name), p, renews)
 			reply.Enrolled++
 		}
 	}
 	return reply, nil
 }
+
+// isInUse knows a busy account by its timer. The records of 32 such would not fit in one command.
+func (o *office) isInUse(tx tx, name string) bool { return o.dormancy.Due(tx.At(name)) != 0 }
 
 // check returns zeros for a cycle with no offer.
 func (o *office) check(c Cycle, now int64) (_ plan, renews int64, _ error) {

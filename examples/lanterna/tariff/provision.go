@@ -16,20 +16,24 @@ func validRange(first uint64, count uint32) bool {
 }
 
 func (b *book[R]) provision(tx sdk.Tx[R], args Range) (Provisioned, error) {
-	return b.provisionWith(tx, args, nil)
+	return b.provisionWith(tx, args, nil, nil)
 }
 
-// provisionWith tells opened, if there is one, of each new account.
-func (b *book[R]) provisionWith(tx sdk.Tx[R], args Range, opened func(tx sdk.Tx[R], name, imsi string)) (Provisioned, error) {
+// provisionWith passes over the accounts that are inUse without reading them, and tells opened of each new one. Either may be nil.
+func (b *book[R]) provisionWith(tx sdk.Tx[R], args Range, inUse func(tx sdk.Tx[R], name string) bool, opened func(tx sdk.Tx[R], name, imsi string)) (Provisioned, error) {
 	if !validRange(args.First, args.Count) {
 		return Provisioned{}, errBadRange
 	}
 	var reply Provisioned
+	var existed bool // the last one did. A range of new accounts has no fuel to spare for inUse
 	for n := args.First; n < args.First+uint64(args.Count); n++ {
 		var a account
 		name := strconv.FormatUint(n, 10)
+		if existed && inUse != nil && inUse(tx, name) {
+			continue
+		}
 		record, err := b.find(tx.View, name, &a)
-		if err != errUnknownAccount {
+		if existed = err != errUnknownAccount; existed {
 			continue
 		}
 		a.makeUp(&args, n)

@@ -71,7 +71,7 @@ func (o *office) simOf(view view, name, imsi string) *sim {
 }
 
 func (o *office) provision(tx tx, args Range) (Provisioned, error) {
-	return o.provisionWith(tx, args, o.claim)
+	return o.provisionWith(tx, args, o.isInUse, o.claim)
 }
 
 // claim gives an account the SIM that it was opened with, unless that IMSI has one.
@@ -141,6 +141,7 @@ func (o *office) creditControl(tx tx, args CreditRequest) (Credit, error) {
 	if args.Account == TermsKey {
 		return Credit{}, o.setTerms(tx, &args)
 	}
+	named := args.Account
 	if err := o.resolve(tx.View, &args); err != nil {
 		return Credit{}, err
 	}
@@ -148,6 +149,10 @@ func (o *office) creditControl(tx tx, args CreditRequest) (Credit, error) {
 	record, err := o.load(tx.View, args.Account, &a)
 	if err != nil {
 		return Credit{}, err
+	}
+	// This comes after the load, since readers of the feed take the key after the SIM's for the payer's.
+	if args.Made == 0 && args.Account != named && o.ranForLastHolder(tx.View, &args) {
+		return Credit{}, errUnknownAccount
 	}
 	if o.isFromOldSIM(tx.View, &args, &a) {
 		if args.Kind != "update" && args.Kind != "termination" {
@@ -171,9 +176,6 @@ func (o *office) resolve(view view, r *CreditRequest) error {
 		return errUnknownAccount
 	}
 	r.Account = s.Account
-	if r.Made == 0 && o.ranForLastHolder(view, r) {
-		return errUnknownAccount
-	}
 	return nil
 }
 

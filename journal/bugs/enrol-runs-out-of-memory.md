@@ -1,0 +1,13 @@
+# `enrol` and `provision` ran out of memory on busy pooled accounts
+
+**Found by** an independent test of the fixes, by a model.
+
+**How it showed.** A range of 32 failed once each had 121 sessions and events. Under release 1.3.0 it took 161.
+
+**Cause.** Both read each whole record, only to learn that it exists.
+
+**Fix.** From v6, an account that has the timer `dormant` is known by that. The rest is open: rules have no other way to ask for a record without reading it. A smaller `count` works.
+
+**Test.** `TestARangeOfBusyAccountsIsEnrolledAndLeftAlone`. `TestARangeOfBusyAccountsIsLeftAloneBeforeV6` is expected to fail.
+
+**Cost.** One read of a timer for each account. Doing that for new ones too took `provision` to 99% of its fuel, so it asks only after one that existed.
