@@ -22,6 +22,8 @@ type Disk struct {
 	// Unarchived is the part of the log that is kept because an archive lacks it. Promised is the room that is held free for that.
 	Unarchived int64 `json:"unarchived_bytes,omitempty"`
 	Promised   int64 `json:"promised_bytes,omitempty"`
+	// Lenient says that the room for that, and for overwrites, only raises the alarm, as it does below format level 5.
+	Lenient bool `json:"lenient,omitempty"`
 }
 
 // Percentages of a replica's room. The first goes by the likely size of its next snapshot, and the others by the largest that growth could make it.
@@ -110,11 +112,11 @@ func leastVolumeFor(log int64) int64 { return log + log/4 }
 // WhyNoArchive is empty if the disk can promise a new archive so much log.
 func (d Disk) WhyNoArchive(log int64) string {
 	d.Promised = log
-	needed := (d.roomFor(d.NextSnapshot()) + d.forPromise() + d.forOverwrites()) * 100 / diskFull
-	if d.Total == 0 || d.Room() >= needed && d.Total >= leastVolumeFor(log) {
+	needed := max((d.roomFor(d.NextSnapshot())+d.forPromise()+d.forOverwrites())*100/diskFull, leastVolumeFor(log))
+	if d.Total == 0 || d.Room() >= needed {
 		return ""
 	}
-	return fmt.Sprintf("its disk has %d MiB of room, and needs %d to keep %d MiB of log while the archiver is away", d.Room()/mib, max(needed, leastVolumeFor(log))/mib, log/mib)
+	return fmt.Sprintf("its disk has %d MiB of room, and needs %d to keep %d MiB of log while the archiver is away", d.Room()/mib, needed/mib, log/mib)
 }
 
 // Unsure reports whether new records may soon be refused, for growth that a snapshot might show to take much less room.
@@ -133,14 +135,28 @@ func (d Disk) LogFits() int64 { return max(d.spare(100)-d.forOverwrites()+d.Stre
 // LogToSpare returns how long it may be, and leave a part of the room to whatever else needs it.
 func (d Disk) LogToSpare() int64 { return min(max(d.spare(diskFull)+2*d.Stretch(), 0), d.LogFits()) }
 
+// binding leaves out the precautions for which no call is refused. In a small room, the state is not what keeps out an archive's log.
+func (d Disk) binding() Disk {
+	if d.Lenient {
+		d.Uncompressed = 0
+	}
+	if d.Lenient || d.Room() < leastVolumeFor(d.Promised) {
+		d.Promised = 0
+	}
+	return d
+}
+
 // ForNewRecords returns by how much the state may grow until new records are refused. It may be negative.
-func (d Disk) ForNewRecords() int64 {
+func (d Disk) ForNewRecords() int64 { return d.binding().besidePrecautions() }
+
+func (d Disk) besidePrecautions() int64 {
 	return min(d.spareBesidePromise(diskFull), d.spareUncompressed(uncompressedFull)) / 2
 }
 
 // ForGrowth returns by how much it may grow at all, which leaves the log only one stretch. It also keeps
 // the room for an absent archiver, and for a state that stops compressing, unless that room is gone already.
 func (d Disk) ForGrowth() int64 {
+	d = d.binding()
 	left := d.spare(100) + d.Stretch()
 	for _, precaution := range []int64{d.forArchives() - d.Stretch()/4 - d.Promised, d.spareUncompressed(100)} {
 		if precaution >= -d.Stretch() {
@@ -168,7 +184,7 @@ func (d Disk) Exhausted() bool {
 func (d Disk) forArchives() int64 { return d.LogFits() + d.Stretch()/2 }
 
 // Tight reports whether the state or the log could fill the disk within seconds.
-func (d Disk) Tight() bool { return d.Total > 0 && (d.ForNewRecords() < 256*mib || d.Exhausted()) }
+func (d Disk) Tight() bool { return d.Total > 0 && (d.besidePrecautions() < 256*mib || d.Exhausted()) }
 
 // short goes by the last snapshot alone, while that holds too little of the state to say how the rest compresses.
 func (d Disk) short() bool {
@@ -201,6 +217,9 @@ func (d Disk) Alarm() string {
 			d.NeededUncompressed()/mib, 100*d.NeededUncompressed()/max(d.Room(), 1), uncompressedFull)
 	case d.Free >= min(d.Total/20, 512*mib):
 		return ""
+	}
+	if d.besidePrecautions() <= 0 && d.ForNewRecords() > 0 && d.Unarchived <= d.forArchives()/2 {
+		consequence = "No call is refused for that now, but all may be if an archiver stays away, or if the records are overwritten with data that does not compress"
 	}
 	log := "the log"
 	if d.forPromise() > 0 {

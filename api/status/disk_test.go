@@ -118,3 +118,15 @@ func TestAnArchivesLogFitsBesideOverwrites(t *testing.T) {
 		t.Errorf("new records are refused from %+v, with the alarm %q", d, d.Alarm())
 	}
 }
+
+func TestPrecautionsRefuseNothingUntilTheyBind(t *testing.T) {
+	for name, d := range map[string]Disk{
+		"an archive in a small room": {Total: 5500 * mib, Free: 4300 * mib, Snapshot: mib, Promised: 4 * gib},
+		"an archive at level 4":      {Total: 8 * gib, Free: 6 * gib, Snapshot: 2 * gib, Promised: 4 * gib, Lenient: true},
+		"overwrites at level 4":      {Total: 8 * gib, Free: 7 * gib, Snapshot: gib, Uncompressed: 3800 * mib, Lenient: true},
+	} {
+		if d.ForNewRecords() < 256*mib || d.ForGrowth() < 256*mib || !strings.Contains(d.Alarm(), "No call is refused") {
+			t.Errorf("%s leaves %d bytes for new records and %d for charges, with the alarm %q", name, d.ForNewRecords(), d.ForGrowth(), d.Alarm())
+		}
+	}
+}

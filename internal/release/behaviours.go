@@ -184,6 +184,8 @@ const (
 const (
 	// HoardsGiveWay keeps a revoked name's long-lived receipts from counting against other callers.
 	HoardsGiveWay Behaviour = 5
+	// CeilingTakesPrecautions has the ceiling keep room for overwrites and for an absent archiver. Before, that could have stopped writes in mid-roll.
+	CeilingTakesPrecautions Behaviour = 5
 )
 
 // Level 5: upgrades.

@@ -20,7 +20,7 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 	_, catalog, refusal := s.look(ctx)
 	if refusal == nil && int(r.Level) > catalog.Level {
 		replicas := s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0).Replicas
-		refusal = cmp.Or(checkSupport(int(r.Level), replicas), checkRelays(int(r.Level), catalog, replicas))
+		refusal = cmp.Or(checkSupport(int(r.Level), replicas), checkRelays(int(r.Level), catalog, replicas), checkDisks(replicas))
 	}
 	if refusal != nil {
 		return nil, grpcError(refusal)
@@ -63,4 +63,18 @@ func checkRelays(level int, catalog *machine.Catalog, replicas []console.Member)
 		return nil
 	}
 	return refuse(protocol.WrongLevel, "the observers may pass on any call, and from format level %d only those that are listed. Nothing was changed: list them with `rulebook relays`, and try again", release.RaiseClosesRelays)
+}
+
+// checkDisks refuses a raise from which a voter's disk would stop new records.
+func checkDisks(replicas []console.Member) *api.Refusal {
+	for _, r := range replicas {
+		if !r.Voter || r.Status == nil {
+			continue
+		}
+		raised := r.Status.Disk
+		if raised.Lenient = false; raised.ForNewRecords() <= 0 && r.Status.Disk.ForNewRecords() > 0 {
+			return refuse(protocol.WrongLevel, "from format level %d, voter %s would have new records refused. Nothing was changed: %s", release.CeilingTakesPrecautions, r.Name, raised.Alarm())
+		}
+	}
+	return nil
 }

@@ -13,7 +13,7 @@
 | Count rewritten bytes as growth | A busy cluster rewrites all its records between two snapshots, and it is charges that would be refused |
 | Refuse a write that makes its record denser | The state machine would need a compressor that never changes, and would still miss what records have in common |
 | Go by the uncompressed size alone, at 80% and 90% | Simplest, but a disk that follows the documented formula would be at 90% |
-| Both sums, with later thresholds for the uncompressed | Built. It needs no level, and nothing in a command's way |
+| Both sums, with later thresholds for the uncompressed | Built. It adds nothing to a command's way, and [refuses only from level 5](roll-refuses-writes-on-a-disk-with-an-archive.md) |
 
 **A first fix fell short.** It bounded the state, and the reproduction passed, since that asks only that some call is answered. With four rounds of overwrites, voters still halted in three runs of three:
 the log that a replica kept was sized by the compressed snapshot, and so took the room. The log now leaves that room free too.

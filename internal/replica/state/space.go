@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -46,6 +47,7 @@ func (k *Keeper) Space() status.Disk {
 	if k.Live() {
 		usage := k.cfg.Applier.Head().Usage
 		space.State, space.Uncompressed = int64(usage.Size()), usage.Uncompressed()+k.CatalogBytes()
+		space.Lenient = !release.CeilingTakesPrecautions.At(k.cfg.Applier.Head().Catalog.Level)
 		space.Growth = max(space.State-int64(k.measured.bytes), 0)
 	}
 	return space
