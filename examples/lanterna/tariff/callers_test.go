@@ -147,9 +147,9 @@ func TestTheFirstTermsStayUntilTheyAreReplaced(t *testing.T) {
 		store("b", "terms", 8).Declined("other_terms")
 		store("b", "event", 8).Declined("bad_account")
 		book.Call("topup", tariff.Payment{Account: key.Account, Amount: 1}).Declined("bad_account")
-		book.Call("balance", key).OK(`{"balance": 7}`)
+		book.Call("balance", key).Declined("stored_terms").Reply.Is(`{"balance": 7}`)
 		store("b", "new_terms", 8).OK(nil)
-		book.Call("balance", key).OK(`{"balance": 8}`)
+		book.Call("balance", key).Declined("stored_terms").Reply.Is(`{"balance": 8}`)
 	}
 }
 

@@ -85,3 +85,21 @@ func TestASecondBacklogIsChargedAfterALongOneOfTheSameTime(t *testing.T) {
 		n.send(r).OK(nil)
 	}
 }
+
+func TestAnEventDuringARollbackWithinRelease130PutsOffANotice(t *testing.T) {
+	v5, v6 := filepath.Join(release130(t), "v5"), filepath.Join(release130(t), "v6")
+	if known.Bug(t, "her credit has expired") {
+		return
+	}
+	book := sdktest.Start(t, v6)
+	book.Call("open", `{"account": "ada"}`).OK(nil)
+	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
+	giveTenDays(book)
+	book.Upgrade(v5)
+	book.Advance(day)
+	ask(book, "event", 1, 0, oneText).OK(nil)
+	book.Upgrade("../v6")
+	if book.Advance(10 * day); ada(book).Balance == 0 {
+		t.Error("her credit has expired")
+	}
+}

@@ -102,9 +102,10 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	case args.IMSI != previous || s.isOriginal():
 		return Swapped{}, errIMSITaken
 	default: // It was given away before its owner had registered it.
-		since = -a.now
+		other, _ := tx.Get(s.Account)
+		since = -max(a.now, int64(other.Dated)+1) // so that no copy of what that has paid for is charged here
 		o.forgetSIM(tx.At(args.IMSI))
-		if other, _ := tx.Get(s.Account); other.IMSI == args.IMSI {
+		if other.IMSI == args.IMSI {
 			other.IMSI = ""
 			tx.Put(s.Account, other)
 		}

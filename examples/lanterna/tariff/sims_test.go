@@ -168,3 +168,20 @@ func TestAnUndatedCopyDoesNotFollowItsIMSIToTheNextHolder(t *testing.T) {
 	event.Session++
 	book.Call("credit_control", event).OK(nil)
 }
+
+func TestADatedCopyIsNotChargedToWhoTakesItsIMSIBack(t *testing.T) {
+	for _, fast := range []uint32{0, 5} {
+		book := sdktest.Start(t, "../v5")
+		book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
+		book.Upgrade("../v6")
+		imsi, event := statement(book, "1").IMSI, madeNow(book, "event", 7, 0, oneText)
+		event.Account, event.Made = tariff.IMSIPrefix+imsi, event.Made+fast
+		book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).OK(nil)
+		book.Call("credit_control", event).OK(nil)
+		book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: imsi}).OK(nil)
+		book.Advance(6 * time.Minute)
+		book.Call("credit_control", event).Declined("unknown_account")
+		event.Session, event.Made = 8, event.Made+1
+		book.Call("credit_control", event).OK(nil)
+	}
+}

@@ -6,13 +6,13 @@ import "example.com/rulebook/sdk"
 // It is too long for an account's name, so no version lets any other call reach it.
 const TermsKey = "the terms of the Diameter gateways"
 
-// terms answers balance for that key.
+// terms answers balance for that key. It always declines, as earlier rules do, or the rehearsal of a return to those would block it.
 func (b *book[R]) terms(view sdk.View[R]) (Balance, error) {
 	record, found := view.Get(TermsKey)
 	if !found {
 		return Balance{}, errUnknownAccount
 	}
-	return Balance{b.accountOf(record).OpenedAt}, nil
+	return Balance{b.accountOf(record).OpenedAt}, errStoredTerms
 }
 
 // setTerms answers credit_control for it.

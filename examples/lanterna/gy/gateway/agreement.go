@@ -61,11 +61,16 @@ func (g *Gateway) compareTerms(ctx context.Context, replace bool) error {
 	switch {
 	case err != nil:
 	case read.Reason == "bad_account":
-		err = g.claimTerms(ctx)
+		if err = g.claimTerms(ctx); err == nil || err == errOtherTerms {
+			g.claimed = err == nil
+		}
 	case uint64(stored.Balance) == g.config.Terms.hash():
-	case replace:
+		g.claimed = false
+		_ = g.claimTerms(ctx) // in case of a rollback
+	case replace, g.claimed:
 		g.config.Log.Warn("making this gateway's terms the cluster's")
 		err = g.storeTerms(ctx, "new_terms")
+		g.claimed = g.claimed && err != nil
 	case read.Reason == "unknown_account":
 		err = g.storeTerms(ctx, "terms")
 	default:

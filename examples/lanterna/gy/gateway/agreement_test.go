@@ -27,11 +27,35 @@ func TestTheTermsOutlastAnOutage(t *testing.T) {
 	refusesOtherTermsAfter(t, "../../v1", 30*time.Hour)
 }
 
-func TestTheTermsOutlastAShortOutageUnderRelease130sRules(t *testing.T) {
-	t.Parallel()
+func v1OfRelease130(t *testing.T) string {
 	source, err := cache.Source("../../../..", "5160a79d0a5a4880a15c4a32f5046b0933c022da")
 	if err != nil {
 		t.Skip("this copy of the source lacks that commit:", err)
 	}
-	refusesOtherTermsAfter(t, filepath.Join(source, "examples", "lanterna", "v1"), 4*time.Minute)
+	return filepath.Join(source, "examples", "lanterna", "v1")
+}
+
+func TestTheTermsOutlastAShortOutageUnderRelease130sRules(t *testing.T) {
+	t.Parallel()
+	refusesOtherTermsAfter(t, v1OfRelease130(t), 4*time.Minute)
+}
+
+// Two ledgers stand for one, under the earlier rules and after the return from them.
+func TestTermsThatChangedDuringARollbackReplaceTheStoredOnesOnce(t *testing.T) {
+	t.Parallel()
+	during, after := newSiteOn(t, v1OfRelease130(t), release.Highest, 0), newSite(t, release.Highest, 0)
+	must(t, after.gateway.CheckTerms(t.Context()))
+	changed := during.gateway
+	changed.config.Terms.Home = []string{"310"}
+	must(t, changed.CheckTerms(t.Context()))
+
+	changed.cluster = after.cluster
+	must(t, changed.compareTerms(t.Context(), false))
+	if err := after.gateway.CheckTerms(t.Context()); !errors.Is(err, errOtherTerms) {
+		t.Errorf("the replaced terms got %v", err)
+	}
+	must(t, after.gateway.compareTerms(t.Context(), true))
+	if err := changed.compareTerms(t.Context(), false); err != errOtherTerms {
+		t.Errorf("after another change, the gateway got %v", err)
+	}
 }
