@@ -1,0 +1,37 @@
+package server_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+// A voter's key puts in the state an order under an operator's stolen key, for a removal that has not happened.
+func TestARevocationSignsNoOrderThatAThiefPlanted(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the operator has signed the removal of a1") {
+		return
+	}
+	c := servertest.Start(t, true, "a")
+	voter, operator := c.Replicas[0].Node, clientAs(t, c, "operator")
+	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
+	must(t, err)
+	olga, err := authority.Issue(c.File, "olga", cluster.Operator)
+	must(t, err)
+	planted, err := olga.Sign(voters.Order{Step: voters.Remove, Name: "a1"})
+	must(t, err)
+	command := machine.Command{Kind: machine.SetVoters, Voters: c.File.FirstVoters().Ordered(planted)}
+	command.Voters.Changes = 1
+	voter.Submit(command.Append(nil), func(machine.Receipt, error) {})
+	servertest.Eventually(t, "the list is in the state", func() bool { return voter.Catalog().Voters.Changes == 1 })
+
+	_, err = operator.Revoke(t.Context(), "olga")
+	must(t, err)
+	if by, _ := olga.Signer(voter.Catalog().Voters.Orders[0]); by == "operator" {
+		t.Error("the operator has signed the removal of a1")
+	}
+}
