@@ -105,7 +105,7 @@ func kafkaAdvice(code string, delivered feed.Mark) string {
 	}
 	return advice + fmt.Sprintf(`To go on in the history NEW, where N is the last index that both share:
 1. Now stop the topic's other exporters. Have its consumers read it to its end, reverse the writes and steps after N, and set those keys' highest order back.
-2. Have them drop, for good, each record after N whose reset header, or lack of one, they have seen by now.
+2. Have them drop, for good, each record after N whose reset header (or history, if it has none) they have seen by now.
 3. If N is above %[1]d, the new history has kept writes that are not sent yet: first send those from the old archive, with --archive and --until. If none has them, reset to %[1]d in place of N.
      rulebook kafka ... --archive OLD_ARCHIVE --until N
 4. Run this once:

@@ -42,16 +42,26 @@ func TestALossOfBothTopicsIsNotTakenForAFirstRun(t *testing.T) {
 }
 
 func TestAConsumerTakesWhatFollowsTheLossOfAResetsCursor(t *testing.T) {
-	b := newRig(t)
-	var consumer billing
-	must(t, b.runThrough(3, ledger("old")))
-	consumer.readAll(b)
-	consumer.reverseAfter(1)
-	must(t, b.runThrough(2, ledger("new"), resetTo(1)))
-	must(t, b.broker.DeleteTopic("charges.cursor"))
-	must(t, b.runThrough(3, ledger("new"), func(e *Exporter) { e.Query.After = 2 }))
-	if consumer.readAll(b); consumer.String() != "old:1 new:2 new:3" {
-		t.Errorf("it has booked %v", &consumer)
+	for name, lose := range map[string]func(*rig) error{
+		"its topic is lost": func(b *rig) error { return b.broker.DeleteTopic("charges.cursor") },
+		"release 1.3.0 replaces it": func(b *rig) error {
+			old := &kgo.Record{Topic: "charges.cursor", Key: []byte("charges"), Value: []byte(`{"through":2,"history":"new"}`)}
+			return b.client().ProduceSync(b.t.Context(), old).FirstErr()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			consumer := billing{seen: []string{""}}
+			must(t, b.runThrough(3, ledger("old")))
+			consumer.readAll(b)
+			consumer.reverseAfter(1)
+			must(t, b.runThrough(2, ledger("new"), resetTo(1)))
+			must(t, lose(b))
+			must(t, b.runThrough(3, ledger("new"), func(e *Exporter) { e.Query.After = 2 }))
+			if consumer.readAll(b); consumer.String() != "old:1 new:2 new:3" {
+				t.Errorf("it has booked %v", &consumer)
+			}
+		})
 	}
 }
 

@@ -145,7 +145,9 @@ func (a *attempt) findPlace(ctx context.Context) error {
 		return a.reset(ctx, saved)
 	}
 	a.Log.Info("resuming from the topic's cursor", "after", saved.Through, "history", saved.History)
-	saved.Flags = a.flags()
+	if saved.Flags = a.flags(); saved.Reset == "" { // Release 1.3.0 has saved it, and may have dropped a name.
+		saved.Reset, saved.Joins = a.at.Reset, []join{{"", saved.History, saved.Through, saved.Through}}
+	}
 	a.at, a.began = saved, saved
 	return nil
 }

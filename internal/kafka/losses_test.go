@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -231,6 +232,36 @@ func TestALossFromBeforeAChangeOfFlagsStopsTheExporter(t *testing.T) {
 	must(t, b.runThrough(15, quoted, resetTo(5)))
 	must(t, b.runThrough(16, quoted))
 	b.wantWrites(16)
+}
+
+// The consumer has read repeats that the brokers then lose, and later writes take their offsets before it asks again.
+func TestAConsumerGoesBackForWritesThatWerePutBelowItsOffset(t *testing.T) {
+	b := newRig(t)
+	check, ignored, taken, offset := chainCheck{}, map[witness]bool{}, map[string]bool{}, int64(0)
+	read := func(n int) {
+		for records := b.records(n); offset < int64(n); {
+			r := records[offset]
+			offset++
+			if own := (witness{r.Offset, header(r, "order")}); check.passes(r) {
+				taken[header(r, "id")] = true
+			} else if !ignored[own] {
+				at, _ := strconv.ParseInt(header(r, "follows_at"), 10, 64)
+				ignored[own], offset = true, min(offset, at)
+			}
+		}
+	}
+	must(t, b.runThrough(3))
+	repeats := b.records(3)
+	for _, r := range repeats {
+		r.Context = nil
+	}
+	must(t, b.client().ProduceSync(t.Context(), repeats...).FirstErr())
+	read(6)
+	b.setBackWrites(3)
+	must(t, b.runThrough(9))
+	if read(9); len(taken) != 9 {
+		t.Errorf("it took only %v", taken)
+	}
 }
 
 // A second exporter that lags sends write 3 again, and dies.

@@ -40,6 +40,7 @@ type lift struct {
 // A doubt is a lift that waits for the first write after its index.
 type doubt struct {
 	After uint64 `json:"after"`
+	Of    string `json:"of"`              // the history that the topic had
 	Sent  rank   `json:"sent"`            // a write that the topic has after that
 	First bool   `json:"first,omitempty"` // and its history had none in between
 	Above int64  `json:"above"`           // the highest time in the topic
@@ -56,17 +57,19 @@ func (f *form) rankOf(w *feed.Write) rank {
 	return r
 }
 
-// decide takes each write that gets a record, in order.
-func (f *form) decide(w *feed.Write) {
+// decide takes each write that gets a record, in order. It reports whether a lift begins there.
+func (f *form) decide(w *feed.Write, history string) (lifts bool) {
 	d := f.Doubt
 	if d == nil || w.Index <= d.After {
-		return
+		return false
 	}
 	f.Doubt = nil
 	r := f.rankOf(w)
-	if parted := r != d.Sent && (d.First || r.Index >= d.Sent.Index); parted && r.Time <= d.Above {
+	parted := history != d.Of && r != d.Sent && (d.First || r.Index >= d.Sent.Index)
+	if lifts = parted && r.Time <= d.Above; lifts {
 		f.Lifts = append(slices.Clip(f.Lifts), lift{d.After, 2*(d.Above+1) - w.Time.UnixNano()})
 	}
+	return lifts
 }
 
 // findDoubt returns nil if the topic has no write after an index, or cannot be searched.
@@ -80,7 +83,7 @@ func (a *attempt) findDoubt(ctx context.Context, saved cursor, after uint64) (*d
 	} else if err != nil {
 		return nil, err
 	}
-	d := &doubt{After: after, First: saved.From <= after, Above: highest}
+	d := &doubt{After: after, Of: saved.History, First: saved.From <= after, Above: highest}
 	for partition, w := range saved.Last {
 		last := parseRank(w.Order)
 		d.Above = max(d.Above, last.Time)
@@ -94,6 +97,8 @@ func (a *attempt) findDoubt(ctx context.Context, saved cursor, after uint64) (*d
 		sent, follows := parseRank(header(e.next, "order")), header(e.next, followsHeader)
 		if end, _ := saved.endOf(header(e.next, resetHeader)); sent.Index > end {
 			known = min(known, end)
+		} else if header(e.next, resetHeader) == "" { // Before release 1.4.0, nothing said under which filter it was sent.
+			d.First = false
 		} else if (d.Sent == rank{} || sent.Index < d.Sent.Index) {
 			d.Sent = sent
 		}

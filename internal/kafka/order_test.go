@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
@@ -104,5 +105,23 @@ func TestAKeptWriteKeepsItsOrderThoughRetentionHasTakenIt(t *testing.T) {
 	must(t, b.runThrough(4, ledger("new"), resetTo(1)))
 	if first, again := header(before[1], "order"), header(b.records(5)[2], "order"); first != again {
 		t.Errorf("write 2 had the order %s, and now has %s", first, again)
+	}
+}
+
+// A cursor of release 1.3.0 names no filter, so a write of its that is passed over shows no parting.
+func TestANarrowerFilterLiftsNothingThatRelease130Sent(t *testing.T) {
+	for _, history := range []string{"h", "later"} {
+		t.Run(history, func(t *testing.T) {
+			b, writes := newRig(t), []feed.Write{write(1, 1), write(2, 2)}
+			must(t, b.runThrough(0, feedOf("h", nil)))
+			d, err := b.exporter().encode(part("h", writes...))
+			must(t, err)
+			old := &kgo.Record{Topic: "charges.cursor", Key: []byte("charges"), Value: []byte(`{"through":2,"history":"h"}`)}
+			must(t, b.client().ProduceSync(t.Context(), &d.records[0], &d.records[1], old).FirstErr())
+			must(t, b.runThrough(2, feedOf(history, writes[1:]), resetTo(0), func(e *Exporter) { e.Query.History = "" }))
+			if records := b.records(3); header(records[1], "order") != header(records[2], "order") {
+				t.Errorf("write 2 had the order %s, and now has %s", header(records[1], "order"), header(records[2], "order"))
+			}
+		})
 	}
 }

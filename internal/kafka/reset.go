@@ -22,7 +22,8 @@ const mostJoins = 64
 // A join is a reset that has kept the filters, so the cursors before it hold as far as the index at which it began.
 type join struct {
 	Reset   string `json:"reset,omitempty"` // of those cursors
-	Through uint64 `json:"through"`         // of the last of them
+	History string `json:"history"`
+	Through uint64 `json:"through"` // of the last of them
 	After   uint64 `json:"after"`
 }
 
@@ -77,7 +78,7 @@ func (a *attempt) reset(ctx context.Context, saved cursor) error {
 	if a.at.Through <= saved.Through {
 		a.at.From, a.at.Doubt = min(a.at.From, saved.From), saved.Doubt
 	}
-	joins := append(saved.Joins, join{saved.Reset, saved.Through, a.at.Through})
+	joins := append(saved.Joins, join{saved.Reset, saved.History, saved.Through, a.at.Through})
 	a.at.Serial, a.at.Since, a.at.Joins = saved.Serial, saved.Since, joins[max(len(joins)-mostJoins, 0):]
 	if a.at.History == saved.History {
 		return nil
@@ -141,6 +142,6 @@ func (e *Exporter) sourceReachesBack(ctx context.Context) bool {
 func (c cursor) asEarlier(other cursor) (_ cursor, ok bool) {
 	end, joined := c.endOf(other.Reset)
 	other.Through = min(other.Through, end)
-	sameHistory := other.Reset != c.Reset || other.History == c.History
+	sameHistory := other.History == c.History || slices.ContainsFunc(c.Joins, func(j join) bool { return j.Reset == other.Reset && j.History == other.History })
 	return other, joined && sameHistory && other.Since == c.Since && cmp.Or(other.Flags, c.Flags) == c.Flags && other.Through <= c.Through
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The reset's name was only in the cursor.
 
-**Fix.** Every start without a cursor takes a new name.
+**Fix.** Every start without a cursor takes a new name. A second test showed that a run of release 1.3.0 drops the name too, so a start from its cursor also takes one. Consumers now tell that release's own records apart by their history.
 
 **Test.** `TestAConsumerTakesWhatFollowsTheLossOfAResetsCursor`.
 
