@@ -1,13 +1,18 @@
 package server_test
 
 import (
+	"log/slog"
+	"net"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"example.com/rulebook/api/voters"
+	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -33,5 +38,34 @@ func TestARevocationSignsNoOrderThatAThiefPlanted(t *testing.T) {
 	must(t, err)
 	if by, _ := olga.Signer(voter.Catalog().Voters.Orders[0]); by == "operator" {
 		t.Error("the operator has signed the removal of a1")
+	}
+}
+
+// Whoever holds the observer's key and address goes on answering.
+func TestAClientTakesNoAnswerFromARevokedObserver(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the client believed o1") {
+		return
+	}
+	c := servertest.Start(t, true, "a")
+	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
+	must(t, err)
+	stolen, err := authority.Issue(c.File, "o1", cluster.Observer)
+	must(t, err)
+	_, err = clientAs(t, c, "operator").Revoke(t.Context(), "o1")
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	thief := server.New(server.Config{Backend: c.Replicas[0].Node, Credentials: stolen, Log: slog.New(slog.DiscardHandler)})
+	go thief.Serve(listener)
+	defer thief.Stop()
+
+	config, err := client.Load(filepath.Join(c.Dir, "caller"))
+	must(t, err)
+	config.Replicas, config.Timeout = []client.Replica{{Name: "o1", Address: listener.Addr().String(), Observer: true}}, 2*time.Minute
+	shop, err := client.New(config)
+	must(t, err)
+	defer shop.Close()
+	if answer, err := shop.Call(t.Context(), "get", servertest.Change{Account: "ann"}, nil); err == nil {
+		t.Errorf("the client believed %s", answer.Replica)
 	}
 }
