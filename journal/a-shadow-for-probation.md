@@ -17,6 +17,8 @@ It is a tree that is never changed in place, so rewinds and views need no code o
 
 A version that follows unproven rules inherits their shadow. At first it got none if the proven rules had changed meanwhile, and an independent test, by a model, rolled back two sound prices with that.
 
+The same test passed rules that open accounts which they cannot charge, since the old rules panic without the account too. So no call is excused on a key with a row that the shadow lacks.
+
 **What it costs.** Up to 10,000 calls run twice, the second time on one core. On three workers of a busy machine, so many of Lanterna's top-ups took 87 to 100 ms with a probation, and 28 to 45 ms without one, over three runs each. The shadow held 3 MB.
 A change of layout has no shadow, since the old rules cannot run.
 

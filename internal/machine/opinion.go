@@ -70,8 +70,11 @@ func (m *Machine) failedBefore(o *order) (bool, error) {
 		return false, err
 	}
 	s := &understudy{m.workers[0], m.shadow}
-	if outcome, err := s.run(o); err != nil || outcome != Failed || m.shadowIsWhole() {
-		return outcome == Failed, err
+	if outcome, err := s.run(o); err != nil || outcome != Failed || s.lackedARow() {
+		return false, err
+	}
+	if m.shadowIsWhole() {
+		return true, nil
 	}
 	tx := &m.workers[0].tx
 	tx.blankRows = true

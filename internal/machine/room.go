@@ -37,14 +37,18 @@ func (w *worker) fitSteps(o *order, overlay *table.Overlay, room int64) error {
 	return nil
 }
 
-// wouldMakeRoom runs a call as if its keys had caught up, and reports whether it then takes away what their steps have added.
+// wouldMakeRoom runs a call on its keys as far as they have caught up, and reports whether it takes away what their steps have added.
+// One that does not succeed may do so after the other steps. It gets the benefit of that doubt, unless disks or memory are short.
 func (w *worker) wouldMakeRoom(o *order, overlay *table.Overlay, room int64) (bool, error) {
 	tx := &w.tx
 	tx.hasty = true
 	err := w.attempt(o, overlay, room, tx.execution)
 	tx.hasty = false
+	if tx.outcome != OK {
+		return tx.outcome != Refused && tx.upgrades.ceiling.Records == 0, err
+	}
 	unknown := slices.ContainsFunc(tx.touched, func(r touched) bool { return tx.unreadable(&r) && !r.Empty() })
-	return tx.outcome == OK && !unknown && tx.stepsFit(room), err
+	return !unknown && tx.stepsFit(room), err
 }
 
 // passOverSteps lets a hasty call use an entry that is catching up. Rows in an old layout read as blank ones.

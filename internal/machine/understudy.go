@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"slices"
+
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
@@ -115,4 +117,24 @@ func (s *understudy) run(o *order) (Outcome, error) {
 	s.standIn = s.of
 	defer func() { s.standIn = 0 }()
 	return s.runUnder(&s.proven, s.of, o, s)
+}
+
+// lackedARow reports whether the latest run touched a key with a row that only unproven rules have made. To fail without that row says nothing.
+func (s *understudy) lackedARow() bool {
+	var stored, shaded entry.Entry
+	r := s.upgrades.registry
+	return slices.ContainsFunc(s.tx.touched, func(t touched) bool {
+		h := s.find(t.key, s.seed)
+		record, found, _ := s.recorder.Get(t.key)
+		if h == nil || !found {
+			return false
+		}
+		if !h.exists || r.Decode(&stored, record) != nil || r.Decode(&shaded, h.Record) != nil {
+			return true
+		}
+		return slices.ContainsFunc(stored.Rows, func(row entry.Row) bool {
+			_, has := shaded.Row(row.Table)
+			return !has && !r.Tables[row.Table].List && !r.Tables[row.Table].Kept
+		})
+	})
 }

@@ -6,7 +6,8 @@
 
 **Cause.** Nobody could know that a call was a delete until it had read its key, so every writing method was let through.
 
-**Fix.** Such a call is first tried as if its keys had caught up, and that trial is thrown away. Its steps are stored only if it then takes away what they add. Otherwise it gets `state_full`.
+**Fix.** Such a call is first tried on its keys as far as they have caught up, and that trial is thrown away. Its steps are stored only if it then takes away what they add. If it succeeds otherwise, it gets `state_full`.
+An independent test, by a model, then locked out a delete that is declined until its timers have run. No bounded trial can tell that from any other decline, so declines may pass the quota too, but never the ceiling.
 
 **Test.** `step-x-quota.txt`.
 

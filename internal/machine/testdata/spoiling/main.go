@@ -1,7 +1,11 @@
 // Spoiling can store a plan that has no price, and then panics at each charge. The tests choose a variant by writing its letter below.
 package main
 
-import "example.com/rulebook/sdk"
+import (
+	"errors"
+
+	"example.com/rulebook/sdk"
+)
 
 type (
 	Account struct{ Plan, Users, Spent int64 }
@@ -14,13 +18,16 @@ type (
 var variant = "variant=_"
 
 // These are the variants.
-const dearer, unpriced, zeroing = 'd', 'u', 'z'
+const dearer, unpriced, zeroing, wider = 'd', 'u', 'z', 'w'
 
 func is(letter byte) bool { return variant[len(variant)-1] == letter }
 
 var prices = []int64{10, 20}
 
 func choose(tx sdk.Tx[Account], c Change) (Account, error) {
+	if c.Plan > 2 && !is(wider) {
+		return Account{}, errors.New("no_such_plan")
+	}
 	account := &Account{Plan: c.Plan, Users: 1}
 	if is(unpriced) {
 		account.Plan++
@@ -33,7 +40,7 @@ func choose(tx sdk.Tx[Account], c Change) (Account, error) {
 
 func charge(tx sdk.Tx[Account], c Change) (Account, error) {
 	account, found := tx.Get(c.Key)
-	if found {
+	if found || c.Parts > 1 {
 		account.Spent += prices[account.Plan] / c.Parts
 		if c.Parts > 1 {
 			account.Spent /= account.Users
