@@ -45,6 +45,13 @@ func (e *Exporter) tryNote(ctx context.Context, text string) {
 	e.unnoted.Store(e.Notes.NoteTopic(ctx, e.Topic, text) != nil)
 }
 
+// canNote reports whether the lack of a note means anything. It tries another name, since the topic's must wait for its first cursor.
+func (e *Exporter) canNote(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, askWithin/6)
+	defer cancel()
+	return e.Notes != nil && e.Notes.NoteTopic(ctx, "", "") == nil
+}
+
 // traces are what shows that a topic has been exported to, besides its cursors.
 type traces struct {
 	hadRecords bool
@@ -76,15 +83,17 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 }
 
 // beginAfresh refuses a place that may skip writes, in a topic that may only have lost its cursor.
-func (a *attempt) beginAfresh(t traces) error {
-	if a.at.Split = !t.hadRecords; t.note != nil {
+func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
+	if t.note != nil {
 		a.at.Split, a.at.Lifts = t.note.Split, t.note.Lifts
 	}
 	if t.note != nil && t.hadRecords {
 		a.keepSpread(t.note.Spread)
 	}
 	switch {
-	case a.Reset || t == traces{}:
+	case t == traces{}:
+		a.at.Split = a.canNote(ctx)
+	case a.Reset:
 	case t.hadRecords && a.Query.FromNow:
 		return fmt.Errorf("topic %s has had records, but %s has no cursor, so beginning now may skip writes. "+
 			"Give --after the index that its consumers have reached, or add --reset for one run", a.Topic, a.cursorTopic())

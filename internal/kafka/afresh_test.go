@@ -82,8 +82,12 @@ func TestALineThatWentWholeIsNotSentAgainInParts(t *testing.T) {
 			t.Errorf("record %s holds %s", header(r, "id"), r.Value)
 		}
 	}
-	must(t, b.runThrough(9, source, func(e *Exporter) { e.Topic = "fresh" }))
-	if n := b.broker.PartitionInfo("fresh", 0).HighWatermark; n != 2 {
-		t.Errorf("a new topic got the line as %d records", n)
+	// Where the cluster keeps no notes, a topic that looks new may have been lost whole.
+	must(t, b.runThrough(9, source, func(e *Exporter) { e.Topic = "unnoted" }))
+	must(t, b.runThrough(9, source, notebook{}.use, func(e *Exporter) { e.Topic = "fresh" }))
+	for topic, want := range map[string]int64{"unnoted": 1, "fresh": 2} {
+		if n := b.broker.PartitionInfo(topic, 0).HighWatermark; n != want {
+			t.Errorf("topic %s got the line as %d records", topic, n)
+		}
 	}
 }

@@ -124,7 +124,7 @@ func (a *attempt) findPlace(ctx context.Context) error {
 			return err
 		}
 		if a.seen = cursors[0].end; cursors[0].empty() {
-			return a.beginAfresh(traces)
+			return a.beginAfresh(ctx, traces)
 		}
 	}
 	a.seen = cursors[0].end
