@@ -13,3 +13,5 @@ Calls never end, so giving up would let the log fill the disk. At the bound the 
 **Tests.** `TestAViewKnowsWhatOverwritesCostInMemory`, `TestCommandsWaitForASnapshotThatTheyOvertakeUnlessItHangs` and `TestASnapshotThatABackupAwaitsIsNotGivenUpForASweep`, which fail without the fix. The first case, run again, peaked at 3,469 MiB.
 
 **Cost.** One atomic addition for each page that is taken during a snapshot, which was not measured. A voter whose disk is slower than its writes lags during its snapshot.
+
+**Elsewhere.** A rehearsal's view is bounded only by its sample of 2 GiB. Three rehearsals of a rewrite, under the same load, took about 3 s each, and the peak stayed under 3,300 MiB. We did not try a slow conversion.
