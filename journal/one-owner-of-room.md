@@ -20,3 +20,6 @@ New records and long-lived receipts stop at 90% of the memory, where all writes 
 A voter that the state had outgrown used to refuse only its own clients. As leader it would have held down the whole cluster, so it now leaves itself out, as the others do.
 
 **What stays.** A small voter that is out of reach stops counting at once, whereas a short disk counts for five minutes. Stopping that voter is the documented way to let the others go on.
+
+Those five minutes are at odds with `TestStormsOnShortDisks`, which wants every call answered within one. Its usual 30 seeds pass. About one seed in eighty, such as 78 and 148, gets stuck, and did so before this change too.
+In those two, voters are killed for good just after a ceiling was seen. With a hold of 30 s, 600 seeds passed, but that would not cover a reboot. We changed neither.
