@@ -34,6 +34,9 @@ func (h *header) checkAbove(file string, lines []line, row *schema.Type) error {
 	above := h.dataAbove(file, row)
 	sorted := len(above) > 0 && isSorted(slices.Concat(above, []line{{key: h.headings[h.key]}}, lines))
 	for _, a := range above {
+		if onlyKey := len(row.Fields) > 0 && len(a.cells) == h.key+1 && h.width > h.key+1; onlyKey && (!sorted || len(lines) == 0) {
+			continue
+		}
 		noWord := len(row.Fields) > 0 && !strings.ContainsFunc(a.key, unicode.IsLetter)
 		if sorted || len(lines) == 0 || noWord || slices.ContainsFunc(lines, func(l line) bool { return formOf(l.key) == formOf(a.key) }) {
 			return fmt.Errorf("row %d: it would do as data, but lies above the header, in row %d; move the header to the top, or put an empty row below the title", a.number, h.at)
@@ -47,9 +50,9 @@ func (h *header) dataAbove(file string, row *schema.Type) (above []line) {
 	g, last := &grid{rest: file, separator: h.separator}, 0
 	for cells, _ := g.next(); g.number < h.at; cells, _ = g.next() {
 		last = g.number
-		fits := cellAt(cells, h.key) != "" && len(cells) <= h.width && !slices.ContainsFunc(h.columns, func(column int) bool { return column >= len(cells) })
+		fits := cellAt(cells, h.key) != "" && len(cells) <= h.width && len(g.written) >= min(h.width, h.key+2, h.key+1+len(row.Fields))
 		if fits && h.packLines([]line{{cells: cells}}, row) == nil {
-			above = append(above, line{number: g.number, key: cells[h.key]})
+			above = append(above, line{number: g.number, key: cells[h.key], cells: cells})
 		}
 	}
 	if last < h.at-1 {
