@@ -17,12 +17,12 @@ func (withOneJob) Catalog() *machine.Catalog {
 
 func TestOnlyANewJobNeedsRoom(t *testing.T) {
 	s := &Server{backend: withOneJob{}, advice: new(govern.Advice)}
-	s.advice.SetRoom(govern.Room{ForCatalog: 100})
 	for _, c := range []struct {
-		id      string
-		bytes   int
-		refused bool
-	}{{"new", 100, false}, {"new", 101, true}, {"old", 101, false}} {
+		id          string
+		bytes, room int64
+		refused     bool
+	}{{"new", 5000, 5000, false}, {"new", 5001, 5000, true}, {"old", 5001, 5000, false}, {"small", 1000, -1, false}} {
+		s.advice.SetRoom(govern.Room{ForCatalog: c.room})
 		job := machine.Command{Kind: machine.Job, Name: "gift", JobID: c.id, Args: make([]byte, c.bytes)}
 		if refusal := s.wouldCrowd(job.Append(nil)); (refusal != nil) != c.refused {
 			t.Errorf("%+v got %v", c, refusal)

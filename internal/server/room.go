@@ -22,13 +22,16 @@ func (s *Server) wouldOutgrow(c *api.Command, catalog *machine.Catalog) *api.Ref
 	return noRoom(room)
 }
 
+// smallJob is the bytes of arguments with which a job always has room, since it may be what makes more.
+const smallJob = 1 << 10
+
 // wouldCrowd refuses a new module or a new job that the voters have no room to keep. One that they have already is a repeat.
 func (s *Server) wouldCrowd(command []byte) *api.Refusal {
 	var c machine.Command
 	room, catalog := s.advice.Room(), s.backend.Catalog()
 	switch {
 	case room.ForCatalog == govern.Plenty || catalog == nil || c.Parse(command) != nil:
-	case c.Kind == machine.Job && int64(len(c.Args)) > room.ForCatalog && catalog.LatestRun(c.JobID) == nil,
+	case c.Kind == machine.Job && int64(len(c.Args)) > max(room.ForCatalog, smallJob) && catalog.LatestRun(c.JobID) == nil,
 		c.Kind == machine.Stage && int64(c.Size) > room.ForCatalog && !catalog.Keeps(c.Module):
 		refusal := noRoom(room)
 		refusal.Message = "the voters have no room to keep another module or job, so nothing was changed. `rulebook status` says which of them needs more disk or memory"
