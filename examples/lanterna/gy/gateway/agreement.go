@@ -67,7 +67,7 @@ func (g *Gateway) compareTerms(ctx context.Context, replace bool) error {
 	case uint64(stored.Balance) == g.config.Terms.hash():
 		g.claimed = false
 		_ = g.claimTerms(ctx) // in case of a rollback
-	case replace, g.claimed:
+	case replace, g.claimed, g.startsAfterARollback(ctx):
 		g.config.Log.Warn("making this gateway's terms the cluster's")
 		err = g.storeTerms(ctx, "new_terms")
 		g.claimed = g.claimed && err != nil
@@ -102,29 +102,51 @@ func (g *Gateway) storeTerms(ctx context.Context, kind string) error {
 	return err
 }
 
-func (g *Gateway) claimTerms(ctx context.Context) error {
+// startsAfterARollback reports whether the gateway is starting, and its terms were the last to be claimed, under earlier rules.
+func (g *Gateway) startsAfterARollback(ctx context.Context) bool {
+	if g.agreed {
+		return false
+	}
+	last, err := g.latestClaim(ctx)
+	if err != nil {
+		return false
+	}
+	_, err = last.Description().Find(method).Args.Marshal(nil, &tariff.CreditRequest{IMSI: "0"}) // which those lack
+	return err != nil
+}
+
+// latestClaim returns it if it is of the gateway's own terms. If there is none, the error has the code DeadlinePassed.
+func (g *Gateway) latestClaim(ctx context.Context) (last client.Answer, err error) {
 	now := g.cluster.Now().Truncate(termsPeriod)
-	// After an outage nobody holds this minute, so a gateway that starts goes by the latest claim.
-	for age := time.Duration(0); !g.agreed && age <= receiptLife; age += termsPeriod {
-		if err := g.claim(ctx, now.Add(-age), longPast); err == nil {
+	for age := -termsPeriod; age <= receiptLife; age += termsPeriod {
+		if last, err = g.claim(ctx, now.Add(-age), longPast); !hasCode(err, protocol.DeadlinePassed) {
 			break
-		} else if !hasCode(err, protocol.DeadlinePassed) {
+		}
+	}
+	return last, err
+}
+
+func (g *Gateway) claimTerms(ctx context.Context) error {
+	if !g.agreed { // After an outage nobody holds this minute.
+		if _, err := g.latestClaim(ctx); err != nil && !hasCode(err, protocol.DeadlinePassed) {
 			return err
 		}
 	}
-	if err := g.claim(ctx, now, time.Time{}); err != nil {
-		return err
+	now := g.cluster.Now().Truncate(termsPeriod)
+	_, err := g.claim(ctx, now, time.Time{})
+	if err == nil {
+		_, err = g.claim(ctx, now.Add(termsPeriod), time.Time{})
 	}
-	return g.claim(ctx, now.Add(termsPeriod), time.Time{})
+	return err
 }
 
-func (g *Gateway) claim(ctx context.Context, period, deadline time.Time) error {
-	_, err := g.cluster.Do(ctx, client.Command{
+func (g *Gateway) claim(ctx context.Context, period, deadline time.Time) (client.Answer, error) {
+	read, err := g.cluster.Do(ctx, client.Command{
 		Method: "balance", Args: tariff.Lookup{Account: fmt.Sprintf("terms:%x", g.config.Terms.hash())},
 		ID: client.KeyID(fmt.Sprint("gy/terms/", period.Unix())), Deadline: deadline, Lifetime: receiptLife,
 	})
 	if hasCode(err, protocol.IDReused) {
-		return errOtherTerms
+		err = errOtherTerms
 	}
-	return err
+	return read, err
 }
