@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
@@ -63,13 +64,17 @@ func (t *target) awaitOverride(ctx context.Context, out *output, config client.C
 		}
 		return err
 	}
-	return revokeAgain(ctx, connection, revoked)
+	return revokeAgain(ctx, out, connection, revoked)
 }
 
 // revokeAgain tries every name, whatever becomes of the others. One that still is revoked stays as it is.
-func revokeAgain(ctx context.Context, connection *client.Client, names []string) (failures error) {
+// One that cannot be, such as that of a voter whose removal was lost too, must not hold up the recovery.
+func revokeAgain(ctx context.Context, out *output, connection *client.Client, names []string) (failures error) {
 	for _, name := range names {
-		if _, err := connection.Revoke(ctx, name); err != nil {
+		_, err := connection.Revoke(ctx, name)
+		if refusal, _ := errors.AsType[*client.Error](err); refusal != nil && refusal.Code == protocol.CannotRevoke {
+			out.say("Warning: the revocation of %s was lost, and cannot be repeated yet: %v", name, err)
+		} else if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("the revocation of %s may have been lost, and could not be repeated: %w\nRun `rulebook revoke %[1]s`", name, err))
 		}
 	}
@@ -112,5 +117,5 @@ func (t *target) keepRevocations(ctx context.Context, out *output, config client
 		return err
 	}
 	defer connection.Close()
-	return revokeAgain(ctx, connection, lost)
+	return revokeAgain(ctx, out, connection, lost)
 }
