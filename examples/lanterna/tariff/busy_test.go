@@ -62,7 +62,8 @@ func meddle(book *sdktest.Book, random *rand.Rand) {
 	case 1:
 		book.Call("buy", `{"account": "ada", "offer": "data-day"}`)
 	case 2:
-		ask(book, "event", 0, 0, octets(0, 1+random.Int64N(1e8)), oneText)
+		want := 1 + random.Int64N(1e8)
+		ask(book, "event", uint64(want), 0, octets(0, want), oneText)
 	default:
 		for units := int64(1 << 18); units > 0; units /= 8 {
 			charge(book, "data", units, zones[random.IntN(4)])

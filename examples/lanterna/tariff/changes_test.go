@@ -11,7 +11,7 @@ import (
 
 func TestAnEventThatFirstCameWithoutItsDateIsKnown(t *testing.T) {
 	for _, ahead := range []int64{-3600, -2, 0, 2} {
-		for _, later := range []uint64{0, 16} {
+		for _, later := range []uint64{0, 16, eventsKnown} {
 			if ahead > 0 && later > 0 {
 				continue // only a right clock dates what is forgotten
 			}
@@ -29,7 +29,7 @@ func TestAnEventThatFirstCameWithoutItsDateIsKnown(t *testing.T) {
 
 func TestAReportThatFirstCameWithoutItsDateIsKnown(t *testing.T) {
 	n := newNetwork(t)
-	for session := range uint64(5) {
+	for session := range uint64(requestsKnown/2 + 1) {
 		ask(n.Book, "initial", session, 0).OK(nil)
 		ask(n.Book, "termination", session, 1, seconds(10, 0)).OK(nil)
 	}
@@ -42,23 +42,23 @@ func TestALongerLifeIsNotTrustedForEarlierEvents(t *testing.T) {
 	for _, first := range []uint32{300, 3600} {
 		n := newNetwork(t)
 		event := func(session uint64, kept uint32) tariff.CreditRequest {
-			r := n.request("event", session, 0, oneText)
+			r := n.request("event", session, 0, octets(0, 1))
 			r.Kept = kept
 			return r
 		}
 		copied := event(0, 7200)
-		for session := range uint64(17) {
+		for session := range uint64(eventsKnown + 1) {
 			n.send(event(session, first)).OK(nil)
 		}
 		n.wait(time.Duration(first) * time.Second)
 		n.send(copied).Declined("too_late")
 
 		// An event that is made after the change has the longer life.
-		stored := event(100, 7200)
-		n.wait(10 * time.Minute)
-		for session := range uint64(17) {
-			n.send(event(200+session, 7200)).OK(nil)
+		stored := event(1000, 7200)
+		for session := range uint64(eventsKnown + 1) {
+			n.send(event(2000+session, 7200)).OK(nil)
 		}
+		n.wait(10 * time.Minute)
 		n.send(copied).Declined("too_late")
 		n.send(stored).OK(nil)
 	}

@@ -10,7 +10,7 @@ import (
 
 // Requests of more sessions than an account remembers arrive in any order, and again once their receipts have gone.
 func TestDatedRequestsInAnyOrderAreChargedAtMostOnce(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(90) {
 		random, n := rand.New(rand.NewPCG(seed, 1)), newNetwork(t)
 		var requests []tariff.CreditRequest
 		for session := range uint64(7) {
@@ -18,6 +18,9 @@ func TestDatedRequestsInAnyOrderAreChargedAtMostOnce(t *testing.T) {
 				requests = append(requests, n.request(kind, session, uint32(number), seconds(int64(min(number, 1)), 1)))
 				n.wait(time.Duration(random.IntN(2)) * time.Second)
 			}
+		}
+		if seed >= 30 {
+			n.wait(time.Hour) // so that no trace stays
 		}
 		keptUntil, charged := make([]int64, len(requests)), make([]int64, len(requests))
 		var total int64

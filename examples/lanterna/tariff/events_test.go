@@ -57,12 +57,15 @@ func TestAnUndatedEventIsKnownAfterFifteenLaterOnes(t *testing.T) {
 
 // Clocks are fast and slow, and events with no date come between. Each receipt lasts as a gateway has it last.
 func TestDatedEventsInAnyOrderAreChargedAtMostOnce(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		random, n := rand.New(rand.NewPCG(seed, 1)), newNetwork(t)
 		events := make([]tariff.CreditRequest, 60)
 		for i := range events {
 			events[i] = n.request("event", uint64(i), 0, oneText)
 			events[i].Made += 100*random.Uint32N(30) - 1000
+		}
+		if seed >= 10 {
+			n.wait(day) // so that traces go
 		}
 		keptUntil, charged := make([]int64, len(events)), make([]int64, len(events))
 		var total int64
@@ -80,7 +83,7 @@ func TestDatedEventsInAnyOrderAreChargedAtMostOnce(t *testing.T) {
 			}
 		}
 		if total <= 16 {
-			t.Errorf("seed %d: only %d events were charged, so none was forgotten", seed, total)
+			t.Errorf("seed %d: only %d events were charged, so none left the statement", seed, total)
 		}
 	}
 }
