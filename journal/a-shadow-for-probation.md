@@ -19,6 +19,8 @@ A version that follows unproven rules inherits their shadow. At first it got non
 
 The same test passed rules that open accounts which they cannot charge, since the old rules panic without the account too. So no call is excused on a key with a row that the shadow lacks.
 
+It also found that a key in the shadow fell ever further behind a repeating timer. Now the shadow runs a key's timers whenever the state does so again.
+
 **What it costs.** Up to 10,000 calls run twice, the second time on one core. On three workers of a busy machine, so many of Lanterna's top-ups took 87 to 100 ms with a probation, and 28 to 45 ms without one, over three runs each. The shadow held 3 MB.
 A change of layout has no shadow, since the old rules cannot run.
 

@@ -79,14 +79,21 @@ func (m *Machine) shadowAfter(o *order, e *execution) (shadow, error) {
 		return m.shadow, nil
 	}
 	s := &understudy{m.workers[0], m.shadow}
+	follows := !e.wake && !e.readOnly && e.outcome == OK
 	for i := range e.accesses {
-		if a := &e.accesses[i]; a.Wrote() && s.find(a.Key(), s.seed) == nil {
-			if err := s.preserve(a.Before()); err != nil {
-				return shadow{}, err
-			}
+		var err error
+		switch a := &e.accesses[i]; {
+		case !a.Wrote():
+		case s.find(a.Key(), s.seed) == nil:
+			err = s.preserve(a.Before())
+		case !follows:
+			err = s.keepUp(o, a.Key())
+		}
+		if err != nil {
+			return shadow{}, err
 		}
 	}
-	if e.wake || e.readOnly || e.outcome != OK {
+	if !follows {
 		return s.shadow, nil
 	}
 	if _, err := s.run(o); err != nil {
@@ -109,6 +116,19 @@ func (s *understudy) preserve(stored table.Record, exists bool) error {
 		exists = !s.swept.Empty()
 	}
 	s.put(stored, exists, s.seed)
+	return nil
+}
+
+// keepUp runs a key's due timers, as a command has done in the state, lest more pile up than a call may run.
+func (s *understudy) keepUp(o *order, key []byte) error {
+	s.standIn = s.of
+	defer func() { s.standIn = 0 }()
+	s.tx.reset(s.worker, s, o, new(execution))
+	if _, err := s.tx.touch(key); err != nil {
+		return err
+	}
+	s.tx.end(false)
+	s.calls++
 	return nil
 }
 

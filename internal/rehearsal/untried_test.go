@@ -93,6 +93,11 @@ func TestAFieldThatWasZeroHasLostItsValueOnceItIsFilled(t *testing.T) {
 	wantText(t, l.rehearseModule(t, steps("a21p"), Request{}).Records.OnlyFilled, "[table:sim]")
 }
 
+func TestAKeyThatIsStuckUnderEitherVersionMovesNoTotal(t *testing.T) {
+	s := &lockstep{old: side{world: &world{usedStuck: []string{"a"}}}, next: side{world: new(world)}}
+	wantText(t, s.countable([]change{{key: "a"}, {key: "b"}})[0].key, "b")
+}
+
 func variantIn(folder, name string) []byte {
 	return []byte(strings.Replace(string(moduleIn(folder)), "variant="+strings.Repeat("_", len(name)), "variant="+name, 1))
 }

@@ -34,14 +34,15 @@ type world struct {
 	bytes   int                     // that it has had to keep
 
 	// Of the call in hand.
-	time    int64
-	absent  []string     // the keys that it found empty
-	refusal string       // why one of its entries cannot be used
-	stuck   table.Record // the latest such entry
-	failure error
-	writes  *xxh3.Hasher
-	changes []change // once it has ended
-	events  entry.Events
+	time      int64
+	absent    []string     // the keys that it found empty
+	refusal   string       // why one of its entries cannot be used
+	stuck     table.Record // the latest such entry
+	usedStuck []string     // the keys of those that it was given
+	failure   error
+	writes    *xxh3.Hasher
+	changes   []change // once it has ended
+	events    entry.Events
 }
 
 // A change is what a call did to one entry.
@@ -84,6 +85,7 @@ var interruptions = []string{protocol.TooManyRecords, protocol.BadKey, protocol.
 
 func (w *world) call(c *past.Call) (answer, error) {
 	w.time, w.absent, w.refusal, w.changes = c.Time, w.absent[:0], "", w.changes[:0]
+	w.usedStuck = w.usedStuck[:0]
 	w.writes.Reset()
 	called, err := w.calls.Call(c.Method, []byte(c.Caller), c.Args, c.Time, w.get)
 	if err = cmp.Or(w.failure, err); err != nil {
@@ -142,7 +144,7 @@ func (w *world) get(key []byte) (table.Record, bool) {
 	}
 	var r table.Record
 	if r, w.refusal, w.failure = w.current(string(key)); w.refusal == protocol.RecordStuck && w.usesStuck {
-		w.refusal = ""
+		w.refusal, w.usedStuck = "", append(w.usedStuck, string(key))
 		return w.stuck, true // The machine knows which calls may use it.
 	} else if !exists(r) {
 		w.absent = append(w.absent, string(key))

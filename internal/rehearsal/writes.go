@@ -112,12 +112,15 @@ func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 			return err
 		}
 		s.restAt -= a.fuel
-		if moved[i], err = s.movement(&version.counter, version.changes); err != nil {
-			return err
-		}
 		events[i] = s.appendEmitted(nil, version.events, version.Active().Description)
 		for _, c := range version.changes {
 			keys = append(keys, c.key)
+		}
+	}
+	for i, version := range []*side{&s.old, &s.next} {
+		var err error
+		if moved[i], err = s.movement(&version.counter, s.countable(version.changes)); err != nil {
+			return err
 		}
 	}
 	s.events.compare(events[0], events[1])
@@ -140,6 +143,13 @@ func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 		m.WritesDiffer++
 	}
 	return s.pace()
+}
+
+// countable leaves out the keys that were stuck under either version, which cannot say what those were worth.
+func (s *lockstep) countable(changes []change) []change {
+	return slices.DeleteFunc(changes, func(c change) bool {
+		return slices.Contains(s.old.usedStuck, c.key) || slices.Contains(s.next.usedStuck, c.key)
+	})
 }
 
 // compareRecord reports whether the next rules have left an entry as the active ones have.
