@@ -107,6 +107,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A running archiver stopped at a damaged last segment](damaged-last-segment-stops-a-running-archiver.md)
 - [A record whose length or slot was damaged in memory ended the process](damaged-length-or-slot-ends-the-process.md)
 - [A damaged salvaged feed was believed](damaged-salvaged-feed-is-believed.md)
+- [A dated copy was charged again to the owner who took its IMSI back](dated-copy-follows-an-imsi-taken-back.md)
 - [A dated request was charged twice across an upgrade, or a rise of `--keep-events`](dated-event-charged-twice.md)
 - [In two ways, a Diameter request with an Event-Timestamp was charged twice](dated-request-is-charged-twice.md)
 - [With the first name server dead, `status` and `backup` called every replica unreachable](dead-first-name-server-fails-status-and-backup.md)
@@ -125,6 +126,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An empty `Idempotency-Key` counted as none](empty-header-is-no-key.md)
 - [`call --key ''` ran with no key](empty-key-is-no-key.md)
 - [A voter on an empty disk never joined across a cut link](empty-voter-never-joins-across-a-cut-link.md)
+- [`enrol` and `provision` ran out of memory on busy pooled accounts](enrol-runs-out-of-memory.md)
 - [An event in two units paid for only one](event-in-two-units-pays-for-only-one.md)
 - [With the quota overdrawn, a call's event was published before the timers that it saw](event-is-published-before-the-step-that-it-follows.md)
 - [A voter whose process had ended was never excused, if the leader had started since](evidence-lost-in-a-restart.md)
@@ -207,6 +209,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After an override that lost archived writes, the exporter could not fill in the kept ones](kafka-cannot-catch-up-after-a-lossy-override.md)
 - [A consumer that began at a lagging exporter's record ignored the partition for good](kafka-consumer-begins-at-a-laggards-record.md)
 - [A consumer booked a reversed write again](kafka-consumer-books-a-reversed-write-again.md)
+- [A consumer missed the writes that refilled a lost tail, and ignored all after them](kafka-consumer-misses-a-refilled-tail.md)
 - [`kafka --archive` delivered the writes of another cluster's archive](kafka-delivers-another-historys-archive.md)
 - [The exporter named an index that it had only read](kafka-error-names-an-index-that-was-never-delivered.md)
 - [`rulebook kafka` exited if its brokers were away behind a proxy](kafka-exits-behind-a-proxy.md)
@@ -214,6 +217,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An exporter resumed from another filter's cursor](kafka-exporter-resumes-from-another-filters-cursor.md)
 - [An exporter that had lost its cursor sent records that consumers drop](kafka-forgets-its-reset-with-its-cursor.md)
 - [After Kafka refused a batch, later writes overtook it](kafka-later-writes-overtake-refused-ones.md)
+- [A reset with a narrower filter lifted old writes, and all were booked twice](kafka-lifts-what-release-1.3.0-sent.md)
 - [The exporter made a lost topic again with too few partitions, and sent nothing more](kafka-makes-a-lost-topic-too-small.md)
 - [`kafka --after now` skipped the writes that were made while it waited for the brokers](kafka-now-moves-while-it-waits.md)
 - [The exporter panicked when it was stopped while it read from the archive](kafka-panics-while-filling-from-the-archive.md)
@@ -439,6 +443,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Moving a damaged last segment away made a gap in the archive](rewritten-last-segment-makes-a-gap.md)
 - [Two rival overrides drew the same era once in two million times](rival-overrides-share-an-era.md)
 - [A roll by the runbook lost the feed for a reader that was behind](roll-loses-the-feed.md)
+- [A roll from 1.3.0 refused writes on a nearly empty disk that had an archive](roll-refuses-writes-on-a-disk-with-an-archive.md)
 - [A rollback to v5 dropped the usage of sessions by IMSI](rollback-to-v5-drops-usage-of-imsi-sessions.md)
 - [After a rollback to v5, an active subscriber's credit expired](rollback-to-v5-lets-an-active-subscribers-credit-expire.md)
 - [The conversion of a repair that was rolled back went on rewriting records](rolled-back-repair-goes-on-converting.md)
@@ -477,6 +482,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A price file was keyed by its row numbers](sheet-is-keyed-by-the-wrong-column.md)
 - [A sheet refused the documented guard for zeros](sheet-refuses-the-documented-guard-for-zeros.md)
 - [A sheet's title was taken for its header](sheet-title-is-taken-for-the-header.md)
+- [A short disk refused the job that would have made room](short-disk-refuses-the-job-that-would-make-room.md)
 - [A cluster can have only 63 voters in its life](sixty-three-voters.md)
 - [A voter that had slept through a growth let two fast clocks of five move logged time](sleeping-voter-moves-the-time.md)
 - [A slow backup replaced a newer one of the same name](slow-backup-replaces-a-newer-one.md)
@@ -495,6 +501,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The remains of a grant kept a service from the one that it shared](spent-grant-blocks-borrowing.md)
 - [A flipped bit in one replica's memory reached a look-up, and the feed](spoilt-memory-reaches-lookup-and-feed.md)
 - [The rest of an old gateway's grant stayed reserved, and a bundle was billed in money](stale-grant-bills-a-bundle-in-money.md)
+- [A statement showed an event under its SIM's last holder](statement-bills-a-sims-last-holder.md)
 - [The statement left out renewals, jobs and charges by IMSI](statement-leaves-out-renewals-and-imsi-charges.md)
 - [The status advised `resolve` for a moment before it could be used](status-advises-resolve-too-soon.md)
 - [`status` called the only voter between two sites spare](status-calls-the-only-bridge-spare.md)
@@ -518,6 +525,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A swapped SIM still spent if its number was sent too](swapped-sim-still-spends-if-the-number-is-sent-too.md)
 - [A sweep that short disks paused stayed paused once there was room](sweep-awaits-room-after-a-quota-returns.md)
 - [An account that took its IMSI back paid for another's call](taken-back-imsi-charges-its-owner-for-anothers-call.md)
+- [Terms that were changed during a rollback were forgotten at the next upgrade](terms-changed-during-a-rollback.md)
 - [The test kit accepted an upgrade that the cluster refused](test-kit-accepts-an-upgrade-that-the-cluster-refuses.md)
 - [Some fault tests asked for less than is promised](tests-that-asked-too-little.md)
 - [The frozen leader of an abandoned history halted the majority, if it thawed after their power cut](thawed-leader-of-an-abandoned-history-halts-the-majority.md)
@@ -525,6 +533,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A copy that was sent before `kept_until` ran again, if it reached the log after it](timely-resend-runs-twice.md)
 - [A timer could be set and cancelled under an empty or overlong key](timer-is-set-under-a-bad-key.md)
 - [A title of two rows was taken for the header](title-of-two-rows-is-still-taken-for-the-header.md)
+- [The nightly total differed from the export's after a rollback](total-leaves-out-the-terms-money.md)
 - [The totals passed a returning table that lost its money, and blocked the sound one](totals-pass-a-returning-table-that-loses-its-money.md)
 - [A copy from a fast clock was declined as another request](true-copy-from-a-fast-clock-is-called-number-reused.md)
 - [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](two-archivers-race-with-retention.md)
