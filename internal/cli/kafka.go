@@ -85,7 +85,14 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 		}
 	}
 	err = exporter.Run(ctx)
-	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == api.CodeGone || refusal.Code == api.CodeOtherHistory) {
+	refusal, refused := errors.AsType[*client.Error](err)
+	if earlier, at := exporter.Behind(), exporter.Delivered(); earlier.History != "" && (refused && refusal.Code == api.CodeGone || errors.Is(err, errOtherSide)) {
+		return fmt.Errorf(`%w
+The writes that the topic lacks are from before a change of history. Send them from the old archive, and then go on:
+    rulebook kafka ... --archive OLD_ARCHIVE --until %d --reset --after %d --history %s
+    rulebook kafka ... --reset --after %[2]d --history %[5]s`, err, earlier.Through, at.Through, earlier.History, at.History)
+	}
+	if refused && (refusal.Code == api.CodeGone || refusal.Code == api.CodeOtherHistory) {
 		return fmt.Errorf("%w\n%s", err, kafkaAdvice(refusal.Code, exporter.Delivered()))
 	}
 	if c.Until != 0 && ctx.Err() != nil {

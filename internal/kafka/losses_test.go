@@ -219,6 +219,18 @@ func TestALossFromBeforeAResetIsMadeGoodWithoutWhatThatSkipped(t *testing.T) {
 	}
 }
 
+func TestALossFromBeforeARestoreNamesTheOldHistory(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(5, ledger("old")))
+	must(t, b.runThrough(6, ledger("new"), resetTo(3)))
+	b.setBackWrites(1)
+	e := b.exporter()
+	e.Source = historyOf(client.FeedPart{}) // which refuses
+	if err := e.Run(t.Context()); err == nil || e.Behind().Through != 3 || e.Behind().History != "old" {
+		t.Errorf("it ended behind %v, with %v", e.Behind(), err)
+	}
+}
+
 // To go back by itself, it would have to send the lost writes in another form.
 func TestALossFromBeforeAChangeOfFlagsStopsTheExporter(t *testing.T) {
 	b := newRig(t)

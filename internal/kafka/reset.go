@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"example.com/rulebook/api/feed"
 )
 
 // resetHeader names the latest --reset, or the latest start without a cursor. Histories are renamed, returned to and sent again after a salvage,
@@ -38,6 +40,16 @@ func (c cursor) endOf(reset string) (end uint64, joined bool) {
 		}
 	}
 	return 0, false
+}
+
+// Behind returns the earlier history in which a loss had left the exporter when Run ended, if any, and the last index that counts there.
+func (e *Exporter) Behind() (earlier feed.Mark) {
+	for _, j := range e.at.Joins {
+		if end, _ := e.at.endOf(j.Reset); j.History != e.at.History && e.at.Through < min(end, j.Through) {
+			return feed.Mark{Through: end, History: j.History}
+		}
+	}
+	return earlier
 }
 
 // skips reports whether an operator has had a write left out that lies after the cursor.

@@ -23,8 +23,12 @@ func (r *Replica) NoteSpace(space status.Disk, snapshot uint64) {
 	r.warn(&r.shortOfDisk, "short of disk", r.diskAlarm())
 }
 
+// archivesWant leaves out an archive that is not known to hold anything, if the disk has no room for it to begin.
 func (r *Replica) archivesWant() state.Archives {
-	all := r.currentArchives()
+	all, unbegun := r.currentArchives(), func(a archive) bool { return a.Time == 0 }
+	if slices.ContainsFunc(all, unbegun) && r.keeper.WhyNoArchive() != "" {
+		all = slices.DeleteFunc(slices.Clone(all), unbegun)
+	}
 	return state.Archives{From: all.wanted(r.ordered.Base()), Begun: slices.ContainsFunc(all, func(a archive) bool { return a.Time != 0 })}
 }
 

@@ -50,6 +50,20 @@ func (a archivedClub) archive() {
 	})
 }
 
+func TestAnArchiveThatCannotBeginHoldsNoLogOnShortDisks(t *testing.T) {
+	inArchivedClub(t, func(c archivedClub) {
+		c.each(func(h *host) {
+			c.volumes[h] = volume{total: 2 * promisedLog, others: promisedLog / 4}
+			h.boot.replica.ReportArchive(replica.ArchiveReport{Name: "mistyped", Trouble: "not a directory", AlarmAfter: time.Hour})
+		})
+		for range 900 {
+			if c.archive(); c.runUntil(100*time.Millisecond, c.disksFull) {
+				t.Fatal("calls are refused, although the only archive keeps up")
+			}
+		}
+	})
+}
+
 func TestShortDisksKeepTheLogThatAnArchiveLacks(t *testing.T) {
 	inArchivedClub(t, func(c archivedClub) {
 		c.each(func(h *host) { c.volumes[h] = volume{total: 2 * promisedLog, others: promisedLog / 4} })
