@@ -62,7 +62,7 @@ func (g *Gateway) compareTerms(ctx context.Context, replace bool) error {
 	case err != nil:
 	case read.Reason == "bad_account":
 		if err = g.claimTerms(ctx); err == nil || err == errOtherTerms {
-			g.claimed = err == nil
+			g.claimed = err == nil || replace || g.claimed && g.config.NewTerms // The old terms hold their minutes.
 		}
 	case uint64(stored.Balance) == g.config.Terms.hash():
 		g.claimed = false

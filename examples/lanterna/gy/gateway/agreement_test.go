@@ -46,8 +46,12 @@ func TestTermsThatChangedDuringARollbackReplaceTheStoredOnesOnce(t *testing.T) {
 	during, after := newSiteOn(t, v1OfRelease130(t), release.Highest, 0), newSite(t, release.Highest, 0)
 	must(t, after.gateway.CheckTerms(t.Context()))
 	changed := during.gateway
-	changed.config.Terms.Home = []string{"310"}
 	must(t, changed.CheckTerms(t.Context()))
+	changed.config.Terms.Home, changed.config.NewTerms = []string{"310"}, true
+	must(t, changed.CheckTerms(t.Context()))
+	if err := changed.compareTerms(t.Context(), false); err != errOtherTerms {
+		t.Errorf("while the claims of the old terms last, the gateway got %v", err)
+	}
 
 	changed.cluster = after.cluster
 	must(t, changed.compareTerms(t.Context(), false))
