@@ -84,7 +84,7 @@ func (r *voting) limitOfDisks(quotas []status.Quota) (l limit, full bool) {
 	if l.forCatalog = govern.Plenty; len(tight) > dispensable {
 		d := tight[dispensable].Disk
 		l.Quotas = ceilingFor(d, size, quotas).Quotas
-		l.forCatalog = d.Stretch()/4 + max(d.ForGrowth(), -r.keeper.CatalogBytes()) // An upgrade may be what makes room.
+		l.forCatalog = max(d.ForGrowth()+d.Stretch()/4, d.Room()/8-r.keeper.CatalogBytes()) // An upgrade may be what makes room.
 	}
 	return l, exhausted > dispensable && present >= r.roster.Majority()
 }

@@ -8,6 +8,6 @@
 
 **Fix.** They are sure of an eighth, and a job with up to 1 KiB of arguments always has room.
 
-**Test.** A case of `TestOnlyANewJobNeedsRoom`, which fails without the fix.
+**Test.** `TestADiskThatOthersHaveCrowdedStillTakesAModule` and a case of `TestOnlyANewJobNeedsRoom`, which fail without the fix.
 
 **Cost.** Small jobs are counted, but nothing bounds their number.

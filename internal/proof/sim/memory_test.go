@@ -78,3 +78,14 @@ func TestTimersThatAddBytesWaitWhileMemoryIsFull(t *testing.T) {
 		c.await("they run", time.Second, func() bool { return c.status().Timers.Timers[0].Set == 0 })
 	})
 }
+
+func TestADiskThatOthersHaveCrowdedStillTakesAModule(t *testing.T) {
+	inClub(t, func(c club) {
+		volumes := c.mountVolumes()
+		c.each(func(h *host) { volumes[h] = volume{total: 1 << 30, others: 1<<30 - 50<<20} })
+		c.runFor(time.Second)
+		if room := c.leader().boot.replica.Advice().Room(); room.ForCatalog < 3<<20 || room.ForCatalog > 10<<20 {
+			t.Errorf("the room is %+v", room)
+		}
+	})
+}
