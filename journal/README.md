@@ -91,6 +91,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 **Disk and network**
 
 - [Where the log lives](log-store.md): Pebble, the one store that noticed all damage.
+- [Where the documents disagreed](where-the-documents-disagreed.md): which statements were made true, and which were corrected.
 - [Durable files](durable-files.md): one package writes them all.
 - [One owner of room](one-owner-of-room.md): who decides whether the state or the log may grow.
 - [Outlets](outlets.md): why the state remembers archives and topics.

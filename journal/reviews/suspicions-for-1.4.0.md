@@ -23,13 +23,14 @@ Independent tests, by models, ran the real programs. Their finds are in [the not
 
 ## Not tried, or not explained
 
-- One run of the audit's `kafka` and `batch` failed on crowded cores: an observer took 82 s to serve after a power cut. Its 657,795 commands were right. It was not repeated.
-- No independent test has attacked the last fixes: those of the probation's blank rows, of a rewrite's guards, of held timers, of files around the raise, and of Lanterna's fast clocks. The last change of Lanterna's model was not independent.
-- The fixes of clocks, salvage, `--before-version`, `lost`, the disks' ceiling and the log queue were only read by others.
-- The roll with cuts, pauses or an archiver. `resolve` during a change of voters. A restore after a schedule's hold has expired.
-- Power cuts after a change of voters, or on a full disk. Diameter under faults. Keys and files at their expiry. A real Kafka.
-- A Kafka consumer that begins on a lagging exporter's record may ignore that partition for good, if that exporter dies. A stopping exporter may overwrite a reset's cursor.
-- Old rows that are kept by default use up the 255 tables of a cluster's life.
+- One run of the audit's `kafka` and `batch` failed on crowded cores: an observer took 82 s to serve after a power cut. Its 657,795 commands were right. It was not repeated, and neither was the soak of an hour.
+- No independent test has attacked the fixes of what the tests of fixes found: in Kafka's cursor and order, the probation's shadow, Lanterna's terms, and the disks' guards at level 4.
+- In two runs with repairs at level 5, a checker's model gave thousands of mismatches. That model lacks those repairs, and the mismatches were not resolved. Nothing forked.
+- One run at level 4 ended with 76 records stuck, since every repair got `wrong_level`.
+- A repair with neither flag may shed old rows. A stuck key with over 64 KiB of old rows may not be replaceable. The disks' guard may not count the probation's shadow.
+- A Kafka partition that is refilled exactly to a consumer's offset may hide its loss. A real Kafka was never tried.
+- A notice of Lanterna 1.3.0 that ends exactly at midnight is put off by the upgrade. That was seen only in the test kit.
+- A successful `resolve` during a change of voters. A restore after a schedule's hold has expired. A real limit on memory.
+- The governor, the archiver's choice of sources and `vouch` count a list of voters, and were not tried with a stale one.
 - On full disks, callers that poll could starve a new reader of the feed of its ping, and the leader's pings take a little room.
-- `--new-terms` may leave 30 s in which no gateway claims the terms, and a gateway of 1.3.0 compares none. A sheet accepts `Total (2)` as a row.
-- `lost` omits an upgrade's terms of probation. `--answers /dev/stdout` fails if that is an unlinked file.
+- `quotas --fit` may ignore a smaller learner. `lost` omits an upgrade's terms of probation, and once gave a time 0.7 ms early. `--answers /dev/stdout` fails if that is an unlinked file. One refused removal said both that nothing was changed and that it may have run.
