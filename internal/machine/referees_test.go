@@ -3,6 +3,7 @@ package machine
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,6 +58,9 @@ func TestAProbationBlamesTheVersionThatBroughtAFlaw(t *testing.T) {
 }
 
 func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the short tests are for the race detector, and this has one goroutine")
+	}
 	wasm, err := build.Module(t.Context(), "testdata/spoiling")
 	if err != nil {
 		t.Fatal(err)
@@ -91,10 +95,13 @@ func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
 		m.Close()
 		m = restore(t, saved, m.options)
 		defer m.Close()
-		for range 101 {
-			if r := receiptOf(t, m, call(t, m, "charge", `{"key": "a", "parts": %d}`, c.parts)); r.Outcome != Failed {
-				t.Fatalf("%s: got %+v", name, r)
+		charges := slices.Repeat([]Command{call(t, m, "charge", `{"key": "a", "parts": %d}`, c.parts)}, 101)
+		if err := m.Apply(0, encodeAll(charges), func(_ int, r *Receipt) {
+			if r.Outcome != Failed {
+				t.Errorf("%s: got %+v", name, r)
 			}
+		}); err != nil {
+			t.Fatal(err)
 		}
 		if got := m.Catalog().Active().Number; (got == version) != c.stays {
 			t.Errorf("after %s under version %d, version %d is active", name, version, got)
