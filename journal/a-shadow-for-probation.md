@@ -17,7 +17,7 @@ It is a tree that is never changed in place, so rewinds and views need no code o
 
 A version that follows unproven rules inherits their shadow. At first it got none if the proven rules had changed meanwhile, and an independent test, by a model, rolled back two sound prices with that.
 
-The same test passed rules that open accounts which they cannot charge, since the old rules panic without the account too. So no call is excused on a key with a row that the shadow lacks.
+The same test passed rules that open accounts which they cannot charge, since the old rules panic without the account too. So no call is excused on a key with a row that the shadow lacks, if the old rules have its table.
 
 It also found that a key in the shadow fell ever further behind a repeating timer. Now the shadow runs a key's timers whenever the state does so again.
 

@@ -139,7 +139,8 @@ func (s *understudy) run(o *order) (Outcome, error) {
 	return s.runUnder(&s.proven, s.of, o, s)
 }
 
-// lackedARow reports whether the latest run touched a key with a row that only unproven rules have made. To fail without that row says nothing.
+// lackedARow reports whether the latest run touched a key with a row that the proven rules can read, and only later ones have made.
+// To fail without that row says nothing.
 func (s *understudy) lackedARow() bool {
 	var stored, shaded entry.Entry
 	r := s.upgrades.registry
@@ -149,12 +150,12 @@ func (s *understudy) lackedARow() bool {
 		if h == nil || !found {
 			return false
 		}
-		if !h.exists || r.Decode(&stored, record) != nil || r.Decode(&shaded, h.Record) != nil {
+		if shaded.Reset(); r.Decode(&stored, record) != nil || h.exists && r.Decode(&shaded, h.Record) != nil {
 			return true
 		}
 		return slices.ContainsFunc(stored.Rows, func(row entry.Row) bool {
 			_, has := shaded.Row(row.Table)
-			return !has && !r.Tables[row.Table].List && !r.Tables[row.Table].Kept
+			return !has && !r.Tables[row.Table].List && r.hasTable(s.of, row.Table)
 		})
 	})
 }
