@@ -31,10 +31,11 @@ func parseRank(order string) (r rank) {
 	return r
 }
 
-// A lift puts the writes after an index halfway to some time. So they stay distinct and in order, and logged time catches up.
+// A lift puts the writes after an index just above the lost ones, a nanosecond apart for each millisecond of logged time.
+// So they stay distinct, and once logged time has passed the lost writes it does no harm to forget the lift.
 type lift struct {
-	After   uint64 `json:"after"`
-	Towards int64  `json:"towards"`
+	After uint64 `json:"after"`
+	Base  int64  `json:"base"`
 }
 
 // A doubt is a lift that waits for the first write after its index.
@@ -47,11 +48,10 @@ type doubt struct {
 }
 
 func (f *form) rankOf(w *feed.Write) rank {
-	logged := w.Time.UnixNano()
-	r := rank{logged, w.Index}
+	r := rank{w.Time.UnixNano(), w.Index}
 	for _, l := range f.Lifts {
 		if w.Index > l.After {
-			r.Time = max(r.Time, logged+(l.Towards-logged)/2)
+			r.Time = max(r.Time, l.Base+w.Time.UnixMilli())
 		}
 	}
 	return r
@@ -67,7 +67,7 @@ func (f *form) decide(w *feed.Write, history string) (lifts bool) {
 	r := f.rankOf(w)
 	parted := history != d.Of && r != d.Sent && (d.First || r.Index >= d.Sent.Index)
 	if lifts = parted && r.Time <= d.Above; lifts {
-		f.Lifts = append(slices.Clip(f.Lifts), lift{d.After, 2*(d.Above+1) - w.Time.UnixNano()})
+		f.Lifts = append(slices.Clip(f.Lifts), lift{d.After, d.Above + 1 - w.Time.UnixMilli()})
 	}
 	return lifts
 }

@@ -125,3 +125,16 @@ func TestANarrowerFilterLiftsNothingThatRelease130Sent(t *testing.T) {
 		})
 	}
 }
+
+func TestALiftEndsOnceLoggedTimeHasPassedTheLostWrites(t *testing.T) {
+	b := newRig(t)
+	later := feedOf("new", []feed.Write{write(1, 1), write(2, 2), write(3, 61), write(4, 62)})
+	must(t, b.runThrough(2, feedOf("old", []feed.Write{write(1, 1), write(2, 60)})))
+	must(t, b.runThrough(3, later, resetTo(1)))
+	must(t, b.broker.DeleteTopic("charges.cursor"))
+	must(t, b.runThrough(4, later, func(e *Exporter) { e.Query.After = 3 }))
+	var consumer billing
+	if consumer.readAll(b); consumer.String() != "old:1 old:2 new:2 new:3 new:4" {
+		t.Errorf("it has booked %v", &consumer)
+	}
+}

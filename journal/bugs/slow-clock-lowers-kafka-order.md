@@ -58,7 +58,7 @@ This does not show that the slow clock alone has no fix: the sixth attempt mends
 The third attempt had the right evidence, which is the topic, but each exporter read it at its own time. Now only the reset reads it, and the cursor keeps the result.
 
 A reset into another history bisects each partition for its first record after the reset's index. The `follows` headers prove that none is missing. The earliest is the old history's first write there.
-If the new history's first write is another, the histories have parted, and nothing from there on was ever sent. Those writes are lifted above the topic's highest `order`, by half the distance to a fixed time, so that they stay distinct and logged time catches up. If it is the same write, nothing is lifted.
+If the new history's first write is another, the histories have parted, and nothing from there on was ever sent. Those writes are lifted [just above](kafka-lift-runs-ahead-of-the-clock.md) the topic's highest `order`, until logged time catches up. If it is the same write, nothing is lifted.
 So *a* gets a higher `order` on a return to its history, and the argument above does not apply.
 
 Where the evidence is incomplete, as after retention, writes are lifted only if the new history passes over a record that the topic has. A record of release 1.3.0 is [no evidence](kafka-lifts-what-release-1.3.0-sent.md).
