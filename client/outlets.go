@@ -25,9 +25,10 @@ func (c *Client) NoteRetirement(ctx context.Context, place string) (noted bool, 
 	return reply.GetFound(), err
 }
 
-// FindArchive is linearizable.
-func (c *Client) FindArchive(ctx context.Context, place string) (found bool, err error) {
-	reply, err := c.outlet(ctx, api.OutletKind_OUTLET_KIND_ARCHIVE, place, nil)
+// FindArchive asks the named replica, and is linearizable once that has run a command.
+func (c *Client) FindArchive(ctx context.Context, replica, place string) (found bool, err error) {
+	var reply *api.OutletReply
+	err = c.askOnce(ctx, replica, outletRequest(api.OutletKind_OUTLET_KIND_ARCHIVE, place, nil, &reply))
 	return reply.GetFound(), err
 }
 
@@ -44,12 +45,16 @@ func (c *Client) FindTopic(ctx context.Context, topic string) (note string, foun
 }
 
 func (c *Client) outlet(ctx context.Context, kind api.OutletKind, place string, note *string) (reply *api.OutletReply, err error) {
-	err = c.invoke(ctx, note != nil, func(ctx context.Context, rpc api.RulebookClient) (err error) {
-		reply, err = rpc.Outlet(ctx, &api.OutletRequest{Kind: kind, Place: strings.ToValidUTF8(place, "?"), Note: note})
+	err = c.invoke(ctx, note != nil, outletRequest(kind, place, note, &reply))
+	return reply, err
+}
+
+func outletRequest(kind api.OutletKind, place string, note *string, reply **api.OutletReply) request {
+	return func(ctx context.Context, rpc api.RulebookClient) (err error) {
+		*reply, err = rpc.Outlet(ctx, &api.OutletRequest{Kind: kind, Place: strings.ToValidUTF8(place, "?"), Note: note})
 		if note == nil && status.Code(err) == codes.Unimplemented { // so it serves below level 5
 			return nil
 		}
 		return err
-	})
-	return reply, err
+	}
 }

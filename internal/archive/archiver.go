@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +49,8 @@ type Config struct {
 // the keeper replays it from there to make snapshots, and the sources tell every replica how far that has got.
 type archiver struct {
 	Config
-	sources *sources
+	sources  *sources
+	obtained atomic.Bool // the keeper has had a state
 
 	mu       sync.Mutex
 	archive  *Archive // nil until it has been claimed

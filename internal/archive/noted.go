@@ -14,7 +14,7 @@ func (a *archiver) isNoted(ctx context.Context, from source) (bool, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, mostPatience)
 	defer cancel()
-	noted, err := from.client.FindArchive(ctx, a.Store.String())
+	noted, err := from.client.FindArchive(ctx, from.Name, a.Store.String())
 	if err != nil {
 		a.sources.failed(from.Name, err)
 		return false, waitingFor("word on whether the cluster has an archive there, which replica %s did not give: %v", from.Name, err)
@@ -22,11 +22,15 @@ func (a *archiver) isNoted(ctx context.Context, from source) (bool, error) {
 	return noted, nil
 }
 
-// note tells the cluster of the archive, once that is open. If it fails, the next one will do.
+// note tells the cluster of the archive. If it fails, the next one will do.
+// It waits for the first state, since its command could otherwise make a new cluster's archive begin after index 0.
 func (a *archiver) note(ctx context.Context) {
+	if a.sources == nil || !a.obtained.Load() {
+		return
+	}
 	report := a.report()
 	best, _, _ := a.sources.serving()
-	if at := slices.IndexFunc(best, func(r source) bool { return r.votes() && r.client != nil }); at >= 0 && report.ID != "" {
+	if at := slices.IndexFunc(best, func(r source) bool { return r.votes() && r.client != nil }); at >= 0 {
 		ctx, cancel := context.WithTimeout(ctx, pingWithin)
 		defer cancel()
 		best[at].client.NoteArchive(ctx, report.Name, report.ID)

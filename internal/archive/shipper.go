@@ -136,7 +136,6 @@ func (s *shipper) findTail(ctx context.Context) error {
 			return err
 		}
 		s.update(func() { s.archive = archive })
-		s.note(ctx)
 	} else if err := archive.stillThere(ctx); err != nil {
 		s.adopted = false
 		return err

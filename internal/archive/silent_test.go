@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,6 +59,22 @@ func TestANewArchiveAwaitsAMajorityAndThenAMomentMore(t *testing.T) {
 		wantAfter(699*time.Millisecond, errUnheard)
 		wantAfter(time.Millisecond, nil)
 	})
+}
+
+// A replica may write a snapshot at any moment, and an archive that began after that could not give the feed from index 0.
+func TestAnArchiverOrdersNoCommandBeforeItHasANewClustersState(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	var look sync.Once
+	l.archive(t, cued{folder(t, l.dir), func(name string) {
+		if name == segmentName(1) { // which it reads just before it copies the state
+			look.Do(func() {
+				if index := l.Replicas[0].Node.Status().Index; index != 0 {
+					t.Errorf("the cluster is at index %d", index)
+				}
+			})
+		}
+	}}, time.Hour, time.Hour)()
 }
 
 // hesitant is a store that runs something before each look.

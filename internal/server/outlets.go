@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
@@ -61,6 +62,9 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 }
 
 func (s *service) findOutlet(ctx context.Context, o machine.Outlet) (*api.OutletReply, *api.Refusal) {
+	if own := s.backend.Status(); own.State == status.Serving && own.Index == 0 { // A ping could make its archive begin later than that.
+		return new(api.OutletReply), nil
+	}
 	_, catalog, refusal := s.ping(ctx)
 	if refusal != nil {
 		return nil, refusal
