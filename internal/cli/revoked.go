@@ -50,7 +50,7 @@ func (t *target) knownRevoked(out *output, members roster) []string {
 	}
 	slices.Sort(names)
 	if names = slices.Compact(names); len(names) > 0 {
-		out.say("These names will stay revoked: %s", strings.Join(names, ", "))
+		out.say("These names will be revoked again once the cluster serves. If these disks lack that, they can call until then, and an upgrade of theirs that is due takes effect: %s", strings.Join(names, ", "))
 	}
 	return names
 }

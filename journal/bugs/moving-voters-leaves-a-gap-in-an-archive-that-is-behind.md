@@ -8,6 +8,8 @@
 
 **Fix.** A status says how much of an archive's backlog the replica's log lacks. A removal waits until some voter that stays lacks no more than the leaver.
 
+**Still open.** An independent test of this fix, by a model, stopped the leaver first. A voter that does not answer lists no archive, so the move did not wait, and left the same gap (`TestARemovalWaitsForAStoppedVoterThatMayHoldAnArchivesLog`, which is expected to fail).
+
 **Test.** `TestARemovalWaitsUntilAVoterThatStaysHasTheArchivesLog` and `TestAStatusSaysHowMuchOfAnArchivesBacklogTheLogLacks`.
 
 **Cost.** Such a removal waits for the archiver to catch up. A voter of release 1.3.0 does not say, and is taken to have the log.

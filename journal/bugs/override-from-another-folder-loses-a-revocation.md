@@ -11,6 +11,8 @@ An observer's list is only shown, or its key could end any name. A name that is 
 
 No fix is possible while every trace is out of reach: what is left is then the same as if the name had never been revoked.
 
+**Still open.** The names are revoked only once the new history serves. In an independent test of this fix, by a model, a revoked caller wrote up to nine times meanwhile, and a revoked operator's overdue upgrade took effect. The first leader would have to log the revocations before anything else, which we have not built.
+
 **Test.** `lost-revocation.txtar`, `revocation-lost-by-1.3.0.txtar` and `restore-before-a-revocation.txtar`.
 
 **Cost.** A voter that lies during an override can have a name revoked, if the operator confirms it. A restore to an earlier point with a pending schedule reads the rest of the archive.
