@@ -103,12 +103,12 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 		return Swapped{}, errIMSITaken
 	default: // It was given away before its owner had registered it.
 		other, _ := tx.Get(s.Account)
-		since = -max(a.now, int64(other.Dated)+1) // so that no copy of what that has paid for is charged here
-		o.forgetSIM(tx.At(args.IMSI))
 		if other.IMSI == args.IMSI {
 			other.IMSI = ""
 			tx.Put(s.Account, other)
 		}
+		o.forgetSIM(tx.At(args.IMSI))
+		since = -max(a.now, int64(other.Dated)+1) // so that no copy of what that has paid for is charged here
 	}
 	a.IMSI = args.IMSI
 	tx.Put(args.Account, record)
