@@ -4,7 +4,8 @@ groups:
   - name: rulebook
     rules:
       - alert: RulebookNotServing
-        expr: absent(rulebook_serving == 1)
+        # An observer cannot tell that the voters' disks hang. Only voters have peers.
+        expr: absent(rulebook_serving == 1) or max(rulebook_serving and on (instance) rulebook_peer_reachable) == 0
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No replica serves. `rulebook status` says what the cluster waits for."}

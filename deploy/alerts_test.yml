@@ -46,6 +46,18 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="RulebookNotServing"}', value: 1}]
 
+  - name: the voters' disks hang, and an observer cannot tell
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x4 0x4}
+      - {series: 'rulebook_peer_reachable{instance="a1", peer="b1"}', values: 1x9}
+      - {series: 'rulebook_serving{instance="o1"}', values: 1x9}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS', exp_samples: []}
+      - eval_time: 8m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookNotServing"}', value: 1}]
+
   - name: two voters are away, and then one
     interval: 1m
     input_series:
