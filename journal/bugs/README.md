@@ -32,6 +32,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An archive's feed gave a replaced result under the new history's name](archive-feed-names-a-replaced-result.md)
 - [Any name that may read the archive could raise a false alarm, and hold the log](archive-reports-are-taken-on-trust.md)
 - [Slow snapshots left the archive's newest one further and further behind](archive-snapshots-fall-behind-for-ever.md)
+- [An archive that could never begin made a voter with a small disk refuse calls](archive-that-cannot-begin-holds-the-log.md)
 - [A new archive began in a place that only a silent replica remembered](archive-that-only-a-silent-replica-remembers.md)
 - [The archiver found a damaged segment, and raised no alarm](archiver-finds-a-damaged-segment-and-raises-no-alarm.md)
 - [A running archiver went on in whichever archive appeared at its path](archiver-follows-a-swapped-disk.md)
@@ -216,7 +217,9 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The Kafka exporter exited if its archive's folder was away](kafka-exits-if-its-archives-folder-is-away.md)
 - [An exporter resumed from another filter's cursor](kafka-exporter-resumes-from-another-filters-cursor.md)
 - [An exporter that had lost its cursor sent records that consumers drop](kafka-forgets-its-reset-with-its-cursor.md)
+- [The exporter's advice did not mend a loss from before a restore](kafka-gives-wrong-advice-for-a-loss-before-a-restore.md)
 - [After Kafka refused a batch, later writes overtook it](kafka-later-writes-overtake-refused-ones.md)
+- [A lifted `order` ran ahead of the clock, and an exporter that forgot the lift lost writes](kafka-lift-runs-ahead-of-the-clock.md)
 - [A reset with a narrower filter lifted old writes, and all were booked twice](kafka-lifts-what-release-1.3.0-sent.md)
 - [The exporter made a lost topic again with too few partitions, and sent nothing more](kafka-makes-a-lost-topic-too-small.md)
 - [`kafka --after now` skipped the writes that were made while it waited for the brokers](kafka-now-moves-while-it-waits.md)
@@ -381,6 +384,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Under `disk_full`, calls with a misspelt field went on filling the log, until a majority halted](refused-calls-fill-the-disks-until-voters-halt.md)
 - [An event that paid nothing got 2001](refused-event-gets-2001.md)
 - [After one refused upgrade, the lead never moved again](refused-module-pins-the-leader.md)
+- [A refused successor was told that none of its file had run](refused-successor-is-told-that-nothing-ran.md)
 - [After a large batch, a rehearsal had only a few hundred calls](rehearsal-after-a-large-batch-has-few-calls.md)
 - [In mid-roll, a sound repair was blocked as `disagreement`](rehearsal-disagrees-beside-an-earlier-release.md)
 - [A rehearsal took disks for endless unless they were nearly full](rehearsal-overlooks-the-disks.md)

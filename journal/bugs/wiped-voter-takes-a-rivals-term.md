@@ -11,3 +11,5 @@
 **Test.** `abandoned-history-is-wiped-in-turn.txt`.
 
 **Cost.** None.
+
+At first a blank voter took no era even from a majority. Beside six voters that had lost an override's history, it then said that it was catching up, and not that it needed an operator (`TestTwinHistoriesNeverShareAName`, seed 258). It now takes one that most voters have.

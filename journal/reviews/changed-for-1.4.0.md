@@ -38,4 +38,4 @@ A model that wrote none of the changes read each one to a test of release 1.3.0,
 - The bit of `flipped-bit.txtar` moved because, in one run on a crowded machine, the call survived the flip. It is an inference that later writes had followed it.
 - `dated.txtar` and the model's `TestADatedRequestIsChargedOnce` required `too_late` for a request that could not be a copy. They now require it once it could be one. The script's change came after this reading.
 
-Later, tests came to bound the harm of the tariff's open bugs again, and to count the total of one call's conversions.
+Later, tests came to bound the harm of late requests again, and to count the total of one call's conversions. None requires that the kilobyte is paid only once more.

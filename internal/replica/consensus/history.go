@@ -19,7 +19,7 @@ package consensus
 //  5. After a power cut nobody is proven. So while its own history may have a majority, a voter
 //     also takes no campaign, no term and no lead from a rival: a higher history that did not come after
 //     its own, and whose leader would make it part. A blank voter cannot tell which is the rival,
-//     so it takes an era only from a leader, or from a candidate that a quorum has let stand.
+//     so it takes an era only from a leader, from a candidate that a quorum has let stand, or if a majority has it.
 //  6. Should two histories draw the same era all the same, they are twins (twins.go). A voter takes
 //     nothing from a twin of its history, and parts if a majority of the voters follows one.
 //
@@ -213,7 +213,7 @@ func (n *Node) admits(p Packet) bool {
 	switch {
 	case n.parted != nil:
 		return false
-	case n.Standing() == Blank && EraOf(term) > era && p.Raft.GetType() == raftpb.MsgPreVoteResp:
+	case n.Standing() == Blank && EraOf(term) > era && p.Raft.GetType() == raftpb.MsgPreVoteResp && !n.hearsMajorityIn(EraOf(term)):
 		return false
 	case p.History.Began == n.history.Began && (n.longVacant() || !p.Standing.onOperatorsWord()):
 		return true
@@ -240,6 +240,17 @@ func (n *Node) admits(p Packet) bool {
 	n.dropEnd()
 	n.save(Write{History: new(n.history)})
 	return true
+}
+
+// hearsMajorityIn reports whether most voters have lately been heard with a term of an era, whatever their standing.
+func (n *Node) hearsMajorityIn(era Era) bool {
+	heard := 0
+	for id := range n.Voters().All() {
+		if id != n.cfg.Self && n.lately(id).Standing != Absent && EraOf(n.peers[id].term) == era {
+			heard++
+		}
+	}
+	return heard >= n.Voters().Majority()
 }
 
 // longVacant reports whether this voter has been without a leader for longer than a hand-over or an election takes.
