@@ -67,3 +67,27 @@ The tests that are called weaker here have since been made to forget again, and 
 | `archiving/export.txtar` | Its scheduled upgrade runs under `in-time` | As strict. No assertion changed |
 | `kafka-waits-for-its-store.txtar`, `small-disk.txtar`, `TestCommandsRoundTrip` | Each gains a case | Stricter |
 | `FuzzClocks`, `TestOnlyACopyFromItsSenderGetsASequencesAnswer`, `TestTheStepsAfterASalvageLeaveAConsumerEqualToTheLedger`, `backup.txtar`, and the helpers `newBank` and `idIn` | Follow a new signature, field or word | As strict |
+
+## Overrides, voters and access
+
+| Test | Change | Verdict |
+|---|---|---|
+| `founder-is-cut-off-and-restarts.txt`, `founder-returns-after-a-removal.txt`, `founder-returns-in-a-long-vacancy.txt`, `founder-returns-while-a-voter-is-away.txt` | No longer expected to fail. The steps are the same | Stricter |
+| Mutants `yield-to-a-higher-era`, `vain-era-spreads`, `proven-founders-era-spreads`, `founder-forgets-a-held-era`, `resolve-is-given-up`, `learner-keeps-its-era` | Follow the new code, or are caught by another story | As strict |
+| Mutants `founder-stays-outside`, `learner-waits-for-a-removed-voter` | Deleted with the code that they changed. Four new ones cover what replaced it | Sound |
+| Mutants `vain-era-spreads-in-a-hand-over`, `outcast-before-the-save` | Each now removes a second, newer guard as well | Sound, as their stories are unchanged. Nothing now shows that the older guard is needed by itself |
+| `lost-admission-hides-commands.txtar` | Requires `vouch` to refuse and say why, then adds `--force` | Stricter |
+| `TestASnapshotThatTheLogCannotPlaceIsJudgedByItsHeader` | Renamed. Keeps the warning for an earlier release's snapshot, and adds the archive's own and another's | Stricter |
+| `rotate-with-a-stale-list.txtar` | Requires `switch` to refuse and change no key, then adds `--force` | Stricter |
+| `add-through-the-learner.txtar`, `grow-and-shrink.txtar`, `permissions.txtar` | Pass `--force` to `rotate switch` while the cluster is down | As strict |
+| `lost-revocation.txtar` | Requires four lost revocations to be repeated, where it required one name to work again. No longer awaits the log's warning of a lost one | Stricter for the promise. The dropped call asserted the bug, and `revocation-lost-by-1.3.0.txtar` now requires the warning |
+| `TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked` | Moved, runs at level 5, is no longer expected to fail, and has two more bounds | Stricter |
+| The two `vouch-beside-an-excused-voter*-hears-all.txt`, and the tests in `changer_test.go`, `archives_test.go`, `fair_test.go`, the server's `export_test.go` and the budget's `fuzz_test.go` | Comments, signatures and added tests | As strict |
+| `lost-first-removal.txtar` | Passes `--force` to `vouch`, as the new guard needs, and also loses the revocation of the removed voter's name | Stricter |
+| `TestHTTPAcrossAnUpgrade` | Waits for a cut-off replica to say that it misses both peers. Every answer meanwhile must still be 503 | As strict |
+
+## Not reviewed
+
+- `bootstrap-meets-a-term.txtar` has release 1.3.0 give the waiting voter its term, since this release no longer takes one there. Its assertions are the same.
+- `console.txtar` expects `warned`, with only the new warning for methods that no call used.
+- `TestAProbationExcusesBadInputButNoSpoiltRecord` is skipped with `-short`, and so under the race detector.

@@ -34,3 +34,5 @@ Independent tests, by models, ran the real programs. Their finds are in [the not
 - The governor, the archiver's choice of sources and `vouch` count a list of voters, and were not tried with a stale one.
 - On full disks, callers that poll could starve a new reader of the feed of its ping, and the leader's pings take a little room.
 - `quotas --fit` may ignore a smaller learner. `lost` omits an upgrade's terms of probation, and once gave a time 0.7 ms early. `--answers /dev/stdout` fails if that is an unlinked file. One refused removal said both that nothing was changed and that it may have run.
+- A vouch that came to nothing was tried 53 times on real processes, but not with old disks, excused voters or `resolve`, nor beyond a founder's 32 notes. Those notes may spread through 1.3.0's snapshots.
+- A removal may count on a halted voter for an archive's log. Revoking an archiver before its successor starts may release that log.
