@@ -24,7 +24,9 @@ func (p *Plan) Guard(s Safeguards) {
 	var lost []string
 	var keepable bool
 	for _, f := range r.Fields {
-		loses := f.Emptied > 0 || f.Kind == Removed || s.KeepIfRoom && f.Alters() && !slices.Contains(r.OnlyFilled, f.Name)
+		// A timer that is moved still runs, and the forecast warns of what it does then.
+		mayGarble := f.Alters() && !slices.Contains(r.OnlyFilled, f.Name) && !strings.HasPrefix(f.Name, "timer:")
+		loses := f.Emptied > 0 || f.Kind == Removed || s.KeepIfRoom && mayGarble
 		if loses && !(p.keeps() && r.converts(f.Name)) && !slices.Contains(s.Discard, f.Name) {
 			lost, keepable = append(lost, f.Name), keepable || r.converts(f.Name)
 		}

@@ -32,6 +32,7 @@ func TestARewriteKeepsWhatItDestroysOrHasItNamed(t *testing.T) {
 		"of a converted table":     {emptied("sim/account"), true, usual, "kept"},
 		"of a table that stays":    {emptied("wallet/saved"), true, usual, "kept field_lost"},
 		"a row of such a table":    {emptied("table:wallet"), true, usual, "kept field_lost"},
+		"a timer that is moved":    {Field{Name: "timer:renew", Kind: Kept, Changed: 1}, true, usual, "kept"},
 		"a timer":                  {emptied("timer:renew"), true, usual, "kept field_lost"},
 	} {
 		p := Plan{Records: Records{Converts: true, Total: 9, Sampled: 9, Tables: []string{"record", "sim"}, RoomToKeep: c.room, Fields: []Field{c.field, added}}}
