@@ -20,3 +20,62 @@ No loss of capacity shows, and no gain, since the quiet runs overlap. Memory and
 Three pairs do not settle the tail. The new commit's second run had a slow spell on a quiet host, before its rewrite, and we did not trace it.
 
 The fixes were timed together, and not one by one. These workloads do not measure Lanterna's v5 and v6, the command line's keeping of old rows, files of calls or the Kafka exporter, whose notes give their costs.
+
+## What the later fixes cost
+
+Commits 39ec5454 and 1575d154 ran in turn, three times each, under their own drills, on one machine with 32 AMD EPYC cores.
+The workloads were `rewrite-5m.json`, uncut, `saturate-5m.json --rate-scale 1.5`, and 30 s at 60,000 commands a second through the Diameter gateways:
+
+    jq '.accounts=1000000|.duration_s=30' workloads/rewrite-5m.json >gy.json
+    drill gy.json --via gy --json
+
+All eighteen runs passed, with no violation and no election. Every command was answered, and every answer was right.
+
+The figures are in the order of the runs. A window's figure is the p99 of its writes, and a rewrite's length counts from its activation.
+The host disturbed two runs of `rewrite-5m.json` a little: it took 13 s of processor time from the first of 39ec5454, and 18 s from the third of 1575d154. It took at most 5 s from any other run.
+
+| | 39ec5454 | 1575d154 |
+|---|---|---|
+| **Rewrite:** p50, ms | 16.8, 16.3, 16.4 | 16.3, 16.6, 16.8 |
+| p99, ms | 32.1, 30.0, 33.3 | 29.6, 31.0, 31.4 |
+| The worst window of the price change, ms | 34.8, 29.8, 62.3 | 30.2, 31.6, 31.2 |
+| The worst window while rewriting, ms | 38.8, 39.0, 32.5 | 34.0, 65.8, 36.0 |
+| The worst window of the run, ms | 38.8, 39.0, 62.3 | 34.0, 65.8, 69.9 |
+| The rewrite's length, s | 14.8, 13.5, 12.7 | 13.5, 14.3, 14.0 |
+| Thousands of answers a second, from 10 to 20 s | 60, 60, 60 | 60, 60, 60 |
+| Cores of all replicas | 15.6, 15.2, 15.0 | 15.2, 15.6, 15.4 |
+| A replica's peak memory, GiB | 3.63, 3.51, 3.53 | 3.63, 3.48, 3.48 |
+| **Saturation:** thousands of answers a second, from 10 to 20 s | 288, 308, 272 | 269, 254, 290 |
+| The same, at the overload's worst | 249, 292, 246 | 235, 244, 253 |
+| The same, at the run's best | 298, 330, 309 | 314, 297, 331 |
+| p50, s | 5.7, 4.5, 6.2 | 6.4, 6.8, 5.5 |
+| p99, s | 12.3, 9.8, 12.4 | 12.6, 13.5, 10.6 |
+| The worst window, of the rewrite and of the run, s | 12.8, 10.2, 13.0 | 13.2, 14.2, 11.0 |
+| The rewrite's length, s | 34.3, 31.3, 34.3 | 34.8, 35.7, 32.3 |
+| Commands refused, and answered later | 0, 0, 0 | 0, 153, 0 |
+| Cores of all replicas | 19.6, 18.9, 19.8 | 19.9, 20.0, 19.1 |
+| A replica's peak memory, GiB | 4.00, 3.97, 4.04 | 4.15, 4.00, 3.98 |
+| **Diameter:** p50, ms | 19.7, 20.7, 19.4 | 25.7, 25.5, 25.8 |
+| p99, ms | 39.7, 40.7, 36.0 | 82.2, 124.2, 99.1 |
+| The worst window before any upgrade, ms | 39.3, 32.4, 32.1 | 37.5, 37.6, 37.0 |
+| The worst window of the price change, ms | 53.1, 38.0, 36.5 | 178.2, 218.6, 193.0 |
+| The worst window while rewriting, ms | 44.8, 47.5, 41.9 | 61.3, 59.6, 85.2 |
+| The worst window of the run, ms | 53.1, 47.5, 41.9 | 178.2, 218.6, 193.0 |
+| The slowest command, ms | 86, 66, 62 | 228, 259, 237 |
+| The rewrite's length, s | 5.5, 5.5, 5.5 | 5.6, 5.6, 5.7 |
+| Thousands of answers a second, from 10 to 20 s | 60, 60, 60 | 60, 60, 60 |
+| Commands counted as declined | 8,831, 8,823, 8,830 | 2,528, 2,524, 2,528 |
+| Cores of all replicas | 14.9, 14.9, 14.7 | 17.1, 17.0, 17.2 |
+| Cores of the busiest gateway | 1.11, 1.11, 1.11 | 1.03, 1.02, 1.02 |
+| A replica's peak memory, GiB | 1.68, 1.66, 1.73 | 1.81, 1.74, 1.75 |
+
+**Through Diameter the new commit was slower in every run,** though it held the rate. The replicas took 15% more processor time, the median wait rose by 6 ms, and the p99 went from 40 ms to 99 in the median.
+The window of the price change went from 38 ms to 193, on a quiet host. Its slowest commands seem to follow the activation, since the p99 from submission to activation was 81 ms.
+[A session's request now takes more fuel](what-an-account-remembers.md), which may explain the processor time, but we took no profile. Nor did we trace that window, or why fewer commands count as declined. Each commit matched its own model.
+
+Through the Go client at 60,000 a second, no cost shows in the p50, the p99, the cores or the memory. Three pairs do not settle the tail: the new commit had a lone window over 60 ms in two runs, and the old in one.
+Nor do they settle capacity. Its median fell by 7%, from 288,000 to 269,000, but the runs overlap.
+
+The fixes were timed together, and not one by one. These workloads run only v1 to v3, and 30 s do not show how the records grow over a day of credit control.
+
+By inference, that window is the probation's, since [its shadow](a-shadow-for-probation.md) runs each write twice, and the missing declines are the unpaid events, which are now `ok`.
