@@ -36,3 +36,4 @@ Independent tests, by models, ran the real programs. Their finds are in [the not
 - `quotas --fit` may ignore a smaller learner. `lost` omits an upgrade's terms of probation, and once gave a time 0.7 ms early. `--answers /dev/stdout` fails if that is an unlinked file. One refused removal said both that nothing was changed and that it may have run.
 - A vouch that came to nothing was tried 53 times on real processes, but not with old disks, excused voters or `resolve`, nor beyond a founder's 32 notes. Those notes may spread through 1.3.0's snapshots.
 - A removal may count on a halted voter for an archive's log. Revoking an archiver before its successor starts may release that log.
+- `outages.txtar` failed once under the race detector, on cores so crowded that the start took 97 s: the leader did not excuse a killed voter. By reading, a leader that had already given up on that link has no evidence of the ending, and `HearEndings` takes the others' only for a voter that it has never heard. That was not confirmed.
