@@ -78,7 +78,7 @@ groups:
         annotations: {summary: "The archive is {{ $value | humanizeDuration }} behind. `rulebook status` says why."}
 
       - alert: RulebookArchiveGone
-        # Replicas forget an archive when it is retired, or its archiver's name is revoked.
+        # Replicas forget an archive when it is retired.
         expr: max(rulebook_archives) == 0 and max(max_over_time(rulebook_archives[7d])) > 0
         for: 1m
         labels: {severity: page}

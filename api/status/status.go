@@ -246,7 +246,8 @@ type Archive struct {
 	Trouble    string  `json:"trouble,omitempty"`
 	By         string  `json:"by,omitempty"`    // the name in the archiver's credentials
 	Level      int     `json:"level,omitempty"` // the highest format level that its archivers support, or 0 if one does not say
-	// Trimmed counts the batches that the archive lacks, and that this replica's log no longer holds, or never did.
+	// Batch is the last that it holds. Trimmed counts the later ones that this replica's log no longer holds, or never did.
+	Batch   uint64 `json:"batch,omitempty"`
 	Trimmed uint64 `json:"trimmed,omitempty"`
 }
 

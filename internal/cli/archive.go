@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/archive/store"
@@ -49,12 +50,12 @@ func (c *archiveCommand) Run(ctx context.Context, out *output) error {
 	if c.SnapshotEvery <= 0 || c.AlarmAfter <= 0 || c.Keep < 0 {
 		return errors.New("--snapshot-every and --alarm-after must be above zero, and --keep must not be below it")
 	}
+	if c.Retire {
+		return c.retire(ctx, out)
+	}
 	s, err := store.Open(c.To)
 	if err != nil {
 		return err
-	}
-	if c.Retire {
-		return c.retire(ctx, out, s.String())
 	}
 	config, err := c.awaitCluster(ctx, out)
 	if ctx.Err() != nil {
@@ -92,12 +93,16 @@ func (c *archiveCommand) awaitCluster(ctx context.Context, out *output) (client.
 }
 
 // retire tells each replica, since each remembers for itself, and then puts it in the state for those that are away.
-func (c *archiveCommand) retire(ctx context.Context, out *output, place string) error {
+func (c *archiveCommand) retire(ctx context.Context, out *output) error {
 	config, members, err := c.survey(ctx)
 	if err != nil {
 		return err
 	}
 	if members, err = c.withFollowers(ctx, config, members); err != nil { // a learner would tell the others again
+		return err
+	}
+	place, err := members.archiveAt(c.To)
+	if err != nil {
 		return err
 	}
 	forgot, failures, everyone := []string{}, error(nil), config
@@ -131,6 +136,20 @@ func (c *archiveCommand) retire(ctx context.Context, out *output, place string) 
 	return out.result(map[string]any{"retired": place, "replicas": forgot}, func(w io.Writer) {
 		fmt.Fprintf(w, "Retired %s at %s. Its files are untouched.\n", place, counted(uint64(len(forgot)), "replica"))
 	})
+}
+
+// archiveAt returns the name by which replicas know a place. One that they list is taken as it is, since a false report may have given any.
+func (r roster) archiveAt(place string) (string, error) {
+	for _, m := range r {
+		if m.Status != nil && slices.ContainsFunc(slices.Concat(m.Status.Archives, m.Status.HeardArchives), func(a status.Archive) bool { return a.Name == place }) {
+			return place, nil
+		}
+	}
+	s, err := store.Open(place)
+	if err != nil {
+		return "", err
+	}
+	return s.String(), nil
 }
 
 func noteRetirement(ctx context.Context, config client.Config, place string) (noted bool, err error) {

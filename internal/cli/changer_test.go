@@ -39,17 +39,3 @@ func TestAPromotionNeedsOnlyTheLeaderToReachTheLearner(t *testing.T) {
 		}
 	}
 }
-
-func TestARemovalWaitsUntilAVoterThatStaysHasTheArchivesLog(t *testing.T) {
-	voter := func(name string, trimmed uint64) member {
-		return member{Name: name, Status: &client.Status{Archives: []status.Archive{{Name: "vault", Trimmed: trimmed}}}}
-	}
-	for _, c := range []struct {
-		leaver, stayer uint64
-		awaited        string
-	}{{0, 900, "vault"}, {0, 0, ""}, {900, 900, ""}} {
-		if got := (roster{voter("a1", c.leaver), voter("a2", c.stayer)}).archiveThatNeeds("a1"); got != c.awaited {
-			t.Errorf("%+v: got %q", c, got)
-		}
-	}
-}

@@ -37,10 +37,10 @@ type Outlet struct {
 	Time int64
 }
 
-// Outlets returns those in a place, oldest first. An archive goes with its archiver's name, if that is revoked.
+// Outlets returns those in a place, oldest first.
 func (c *Catalog) Outlets(kind OutletKind, place string) (found []Outlet) {
 	for _, o := range c.upgrades.outlets.list {
-		if o.Kind == kind && o.Place == place && (kind != Archive || c.Revoked[o.By] == Revocation{}) {
+		if o.Kind == kind && o.Place == place {
 			found = append(found, o)
 		}
 	}

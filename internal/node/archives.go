@@ -13,7 +13,7 @@ import (
 	"example.com/rulebook/internal/replica"
 )
 
-// rememberEvery is how often the archives' positions are saved. An old one does no harm, since the replica then keeps all its log.
+// rememberEvery is how often the archives' positions are saved. An old one does no harm, since the replica then keeps more log.
 const rememberEvery = 10 * time.Second
 
 // archiveFile carries the archives that a replica knows of to its next boot.

@@ -45,14 +45,14 @@ func TestAnOldTroubleDoesNotHideThatAnArchiverHasGone(t *testing.T) {
 	}
 }
 
-func TestARecalledArchiveHoldsAllTheLogUntilItsArchiverHasLooked(t *testing.T) {
+func TestARecalledArchiveHoldsTheLogAfterItsPositionUntilItsArchiverHasLooked(t *testing.T) {
 	as := recall([]ArchiveReport{{Name: "vault", ID: "real", Batch: 10, Time: 1}})
 	for _, step := range []struct {
 		report ArchiveReport
 		want   uint64
 	}{
-		{ArchiveReport{Name: "vault", Trouble: "it is not mounted"}, 0},
-		{ArchiveReport{Name: "vault", ID: "another", Batch: 99, Time: 3}, 0},
+		{ArchiveReport{Name: "vault", Trouble: "it is not mounted"}, 10},
+		{ArchiveReport{Name: "vault", ID: "another", Batch: 99, Time: 3}, 10},
 		{ArchiveReport{Name: "vault", ID: "real", Batch: 60, Time: 2}, 60},
 	} {
 		if as.note(step.report, 0); as.wanted(50) != step.want {

@@ -75,6 +75,7 @@ func (r *Replica) Status() status.Status {
 	}
 	r.currentArchives().describe(&own, r.loop.Elapsed())
 	r.archives.countTrimmed(own.Archives, r.ordered.Base())
+	r.archives.countTrimmed(own.HeardArchives, r.ordered.Base())
 	return own
 }
 

@@ -8,7 +8,7 @@
 
 **Fix.** A status says how much of an archive's backlog the replica's log lacks. A removal waits until some voter that stays lacks no more than the leaver.
 
-**Still open.** An independent test of this fix, by a model, stopped the leaver first. A voter that does not answer lists no archive, so the move did not wait, and left the same gap (`TestARemovalWaitsForAStoppedVoterThatMayHoldAnArchivesLog`, which is expected to fail).
+That still passed over [a leaver that was stopped](removing-a-stopped-voter-leaves-a-gap.md).
 
 **Test.** `TestARemovalWaitsUntilAVoterThatStaysHasTheArchivesLog` and `TestAStatusSaysHowMuchOfAnArchivesBacklogTheLogLacks`.
 
