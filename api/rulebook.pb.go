@@ -4900,6 +4900,86 @@ func (x *BackupPart) GetData() []byte {
 	return nil
 }
 
+type RevokeFirstRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeFirstRequest) Reset() {
+	*x = RevokeFirstRequest{}
+	mi := &file_rulebook_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeFirstRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeFirstRequest) ProtoMessage() {}
+
+func (x *RevokeFirstRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeFirstRequest.ProtoReflect.Descriptor instead.
+func (*RevokeFirstRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *RevokeFirstRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type RevokeFirstReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeFirstReply) Reset() {
+	*x = RevokeFirstReply{}
+	mi := &file_rulebook_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeFirstReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeFirstReply) ProtoMessage() {}
+
+func (x *RevokeFirstReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeFirstReply.ProtoReflect.Descriptor instead.
+func (*RevokeFirstReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
+}
+
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without this, a replica refuses unless it can prove that its disk has lost nothing.
@@ -4912,7 +4992,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4924,7 +5004,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4937,7 +5017,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{64}
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -4962,7 +5042,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4974,7 +5054,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4987,7 +5067,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{65}
+	return file_rulebook_proto_rawDescGZIP(), []int{67}
 }
 
 type ResolveRequest struct {
@@ -5000,7 +5080,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5092,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5105,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{66}
+	return file_rulebook_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ResolveRequest) GetAcceptLoss() bool {
@@ -5043,7 +5123,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5135,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5068,7 +5148,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{67}
+	return file_rulebook_proto_rawDescGZIP(), []int{69}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -5082,7 +5162,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5094,7 +5174,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5107,7 +5187,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{68}
+	return file_rulebook_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -5136,7 +5216,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5148,7 +5228,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5161,7 +5241,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{69}
+	return file_rulebook_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -5193,7 +5273,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5205,7 +5285,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5218,7 +5298,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{70}
+	return file_rulebook_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -5267,7 +5347,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5279,7 +5359,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5292,7 +5372,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{71}
+	return file_rulebook_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -5319,7 +5399,7 @@ type ReleasedRequest struct {
 
 func (x *ReleasedRequest) Reset() {
 	*x = ReleasedRequest{}
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5331,7 +5411,7 @@ func (x *ReleasedRequest) String() string {
 func (*ReleasedRequest) ProtoMessage() {}
 
 func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5344,7 +5424,7 @@ func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedRequest.ProtoReflect.Descriptor instead.
 func (*ReleasedRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{72}
+	return file_rulebook_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReleasedRequest) GetAfter() *LogPosition {
@@ -5386,7 +5466,7 @@ type ReleasedLog struct {
 
 func (x *ReleasedLog) Reset() {
 	*x = ReleasedLog{}
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5398,7 +5478,7 @@ func (x *ReleasedLog) String() string {
 func (*ReleasedLog) ProtoMessage() {}
 
 func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5411,7 +5491,7 @@ func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedLog.ProtoReflect.Descriptor instead.
 func (*ReleasedLog) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{73}
+	return file_rulebook_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ReleasedLog) GetCluster() string {
@@ -5547,7 +5627,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5559,7 +5639,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5572,7 +5652,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{74}
+	return file_rulebook_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ArchiveReport) GetName() string {
@@ -5643,7 +5723,7 @@ type OutletRequest struct {
 
 func (x *OutletRequest) Reset() {
 	*x = OutletRequest{}
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5655,7 +5735,7 @@ func (x *OutletRequest) String() string {
 func (*OutletRequest) ProtoMessage() {}
 
 func (x *OutletRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5668,7 +5748,7 @@ func (x *OutletRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutletRequest.ProtoReflect.Descriptor instead.
 func (*OutletRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{75}
+	return file_rulebook_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *OutletRequest) GetKind() OutletKind {
@@ -5703,7 +5783,7 @@ type OutletReply struct {
 
 func (x *OutletReply) Reset() {
 	*x = OutletReply{}
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5715,7 +5795,7 @@ func (x *OutletReply) String() string {
 func (*OutletReply) ProtoMessage() {}
 
 func (x *OutletReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5728,7 +5808,7 @@ func (x *OutletReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutletReply.ProtoReflect.Descriptor instead.
 func (*OutletReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{76}
+	return file_rulebook_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *OutletReply) GetFound() bool {
@@ -5754,7 +5834,7 @@ type RetireArchiveRequest struct {
 
 func (x *RetireArchiveRequest) Reset() {
 	*x = RetireArchiveRequest{}
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5766,7 +5846,7 @@ func (x *RetireArchiveRequest) String() string {
 func (*RetireArchiveRequest) ProtoMessage() {}
 
 func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5779,7 +5859,7 @@ func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RetireArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{77}
+	return file_rulebook_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RetireArchiveRequest) GetName() string {
@@ -5799,7 +5879,7 @@ type RetireArchiveReply struct {
 
 func (x *RetireArchiveReply) Reset() {
 	*x = RetireArchiveReply{}
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5811,7 +5891,7 @@ func (x *RetireArchiveReply) String() string {
 func (*RetireArchiveReply) ProtoMessage() {}
 
 func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5824,7 +5904,7 @@ func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveReply.ProtoReflect.Descriptor instead.
 func (*RetireArchiveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{78}
+	return file_rulebook_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RetireArchiveReply) GetKnown() bool {
@@ -5849,7 +5929,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[79]
+	mi := &file_rulebook_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5861,7 +5941,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[79]
+	mi := &file_rulebook_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5874,7 +5954,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{79}
+	return file_rulebook_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -5906,7 +5986,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[80]
+	mi := &file_rulebook_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5918,7 +5998,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[80]
+	mi := &file_rulebook_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5931,7 +6011,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{80}
+	return file_rulebook_proto_rawDescGZIP(), []int{82}
 }
 
 type RejoinRequest struct {
@@ -5942,7 +6022,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[81]
+	mi := &file_rulebook_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5954,7 +6034,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[81]
+	mi := &file_rulebook_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5967,7 +6047,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{81}
+	return file_rulebook_proto_rawDescGZIP(), []int{83}
 }
 
 type RejoinReply struct {
@@ -5980,7 +6060,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[82]
+	mi := &file_rulebook_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5992,7 +6072,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[82]
+	mi := &file_rulebook_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6005,7 +6085,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{82}
+	return file_rulebook_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -6393,7 +6473,10 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bas_it_is\x18\x01 \x01(\bR\x06asItIs\" \n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"E\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"*\n" +
+	"\x12RevokeFirstRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x12\n" +
+	"\x10RevokeFirstReply\"E\n" +
 	"\fVouchRequest\x12\x1f\n" +
 	"\vaccept_loss\x18\x01 \x01(\bR\n" +
 	"acceptLoss\x12\x14\n" +
@@ -6494,7 +6577,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x17OUTLET_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13OUTLET_KIND_ARCHIVE\x10\x01\x12\x1f\n" +
 	"\x1bOUTLET_KIND_RETIRED_ARCHIVE\x10\x02\x12\x15\n" +
-	"\x11OUTLET_KIND_TOPIC\x10\x032\x84\x14\n" +
+	"\x11OUTLET_KIND_TOPIC\x10\x032\xd3\x14\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -6530,7 +6613,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\rReportArchive\x12\x1a.rulebook.v1.ArchiveReport\x1a\x18.rulebook.v1.ReleasedLog\x12S\n" +
 	"\rRetireArchive\x12!.rulebook.v1.RetireArchiveRequest\x1a\x1f.rulebook.v1.RetireArchiveReply\x12>\n" +
 	"\x06Outlet\x12\x1a.rulebook.v1.OutletRequest\x1a\x18.rulebook.v1.OutletReply\x12?\n" +
-	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12;\n" +
+	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12M\n" +
+	"\vRevokeFirst\x12\x1f.rulebook.v1.RevokeFirstRequest\x1a\x1d.rulebook.v1.RevokeFirstReply\x12;\n" +
 	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
 	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReply\x128\n" +
 	"\aReadLog\x12\x17.rulebook.v1.LogRequest\x1a\x14.rulebook.v1.LogPart\x12@\n" +
@@ -6550,7 +6634,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -6619,43 +6703,45 @@ var file_rulebook_proto_goTypes = []any{
 	(*PostPlanReply)(nil),        // 64: rulebook.v1.PostPlanReply
 	(*BackupRequest)(nil),        // 65: rulebook.v1.BackupRequest
 	(*BackupPart)(nil),           // 66: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),         // 67: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),           // 68: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),       // 69: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),         // 70: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),          // 71: rulebook.v1.LogPosition
-	(*LogRequest)(nil),           // 72: rulebook.v1.LogRequest
-	(*LogPart)(nil),              // 73: rulebook.v1.LogPart
-	(*LogBatch)(nil),             // 74: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),      // 75: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),          // 76: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),        // 77: rulebook.v1.ArchiveReport
-	(*OutletRequest)(nil),        // 78: rulebook.v1.OutletRequest
-	(*OutletReply)(nil),          // 79: rulebook.v1.OutletReply
-	(*RetireArchiveRequest)(nil), // 80: rulebook.v1.RetireArchiveRequest
-	(*RetireArchiveReply)(nil),   // 81: rulebook.v1.RetireArchiveReply
-	(*BootstrapPart)(nil),        // 82: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),       // 83: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),        // 84: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),          // 85: rulebook.v1.RejoinReply
-	nil,                          // 86: rulebook.v1.Answers.DescriptionsEntry
-	nil,                          // 87: rulebook.v1.Answers.DeflatedDescriptionsEntry
-	nil,                          // 88: rulebook.v1.FeedPart.DescriptionsEntry
-	nil,                          // 89: rulebook.v1.ReleasedLog.MarksEntry
-	nil,                          // 90: rulebook.v1.ReleasedLog.LandmarksEntry
+	(*RevokeFirstRequest)(nil),   // 67: rulebook.v1.RevokeFirstRequest
+	(*RevokeFirstReply)(nil),     // 68: rulebook.v1.RevokeFirstReply
+	(*VouchRequest)(nil),         // 69: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),           // 70: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),       // 71: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),         // 72: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),          // 73: rulebook.v1.LogPosition
+	(*LogRequest)(nil),           // 74: rulebook.v1.LogRequest
+	(*LogPart)(nil),              // 75: rulebook.v1.LogPart
+	(*LogBatch)(nil),             // 76: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),      // 77: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),          // 78: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),        // 79: rulebook.v1.ArchiveReport
+	(*OutletRequest)(nil),        // 80: rulebook.v1.OutletRequest
+	(*OutletReply)(nil),          // 81: rulebook.v1.OutletReply
+	(*RetireArchiveRequest)(nil), // 82: rulebook.v1.RetireArchiveRequest
+	(*RetireArchiveReply)(nil),   // 83: rulebook.v1.RetireArchiveReply
+	(*BootstrapPart)(nil),        // 84: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),       // 85: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),        // 86: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),          // 87: rulebook.v1.RejoinReply
+	nil,                          // 88: rulebook.v1.Answers.DescriptionsEntry
+	nil,                          // 89: rulebook.v1.Answers.DeflatedDescriptionsEntry
+	nil,                          // 90: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 91: rulebook.v1.ReleasedLog.MarksEntry
+	nil,                          // 92: rulebook.v1.ReleasedLog.LandmarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	5,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	3,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	4,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	86, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	87, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
+	88, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	89, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
 	8,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	4,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
 	5,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
 	15, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	88, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	90, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 11: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	16, // 12: rulebook.v1.Write.events:type_name -> rulebook.v1.Event
 	17, // 13: rulebook.v1.Write.steps:type_name -> rulebook.v1.EntryStep
@@ -6677,15 +6763,15 @@ var file_rulebook_proto_depIdxs = []int32{
 	1,  // 29: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
 	24, // 30: rulebook.v1.Direction.probation:type_name -> rulebook.v1.Probation
 	61, // 31: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	71, // 32: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	71, // 33: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	74, // 34: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	71, // 35: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	71, // 36: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	71, // 37: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	74, // 38: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	89, // 39: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
-	90, // 40: rulebook.v1.ReleasedLog.landmarks:type_name -> rulebook.v1.ReleasedLog.LandmarksEntry
+	73, // 32: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	73, // 33: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	76, // 34: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	73, // 35: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	73, // 36: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	73, // 37: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	76, // 38: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	91, // 39: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	92, // 40: rulebook.v1.ReleasedLog.landmarks:type_name -> rulebook.v1.ReleasedLog.LandmarksEntry
 	2,  // 41: rulebook.v1.OutletRequest.kind:type_name -> rulebook.v1.OutletKind
 	3,  // 42: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	6,  // 43: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
@@ -6716,57 +6802,59 @@ var file_rulebook_proto_depIdxs = []int32{
 	59, // 68: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
 	62, // 69: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
 	61, // 70: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	75, // 71: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	77, // 72: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	80, // 73: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	78, // 74: rulebook.v1.Rulebook.Outlet:input_type -> rulebook.v1.OutletRequest
+	77, // 71: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	79, // 72: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	82, // 73: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	80, // 74: rulebook.v1.Rulebook.Outlet:input_type -> rulebook.v1.OutletRequest
 	65, // 75: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	67, // 76: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	69, // 77: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	72, // 78: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	84, // 79: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	82, // 80: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	4,  // 81: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	7,  // 82: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	10, // 83: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	12, // 84: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	14, // 85: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	19, // 86: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	22, // 87: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	28, // 88: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	30, // 89: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	32, // 90: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	38, // 91: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	38, // 92: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	41, // 93: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	53, // 94: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	55, // 95: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	57, // 96: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	51, // 97: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
-	29, // 98: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	43, // 99: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
-	43, // 100: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
-	43, // 101: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
-	43, // 102: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
-	41, // 103: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
-	41, // 104: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
-	47, // 105: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	49, // 106: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	60, // 107: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	63, // 108: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	64, // 109: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	76, // 110: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	76, // 111: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	81, // 112: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	79, // 113: rulebook.v1.Rulebook.Outlet:output_type -> rulebook.v1.OutletReply
-	66, // 114: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	68, // 115: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	70, // 116: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	73, // 117: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	85, // 118: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	83, // 119: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	81, // [81:120] is the sub-list for method output_type
-	42, // [42:81] is the sub-list for method input_type
+	67, // 76: rulebook.v1.Rulebook.RevokeFirst:input_type -> rulebook.v1.RevokeFirstRequest
+	69, // 77: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	71, // 78: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	74, // 79: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	86, // 80: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	84, // 81: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	4,  // 82: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	7,  // 83: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	10, // 84: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	12, // 85: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	14, // 86: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	19, // 87: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	22, // 88: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	28, // 89: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	30, // 90: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	32, // 91: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	38, // 92: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	38, // 93: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	41, // 94: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	53, // 95: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	55, // 96: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	57, // 97: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	51, // 98: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
+	29, // 99: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	43, // 100: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
+	43, // 101: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
+	43, // 102: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
+	43, // 103: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
+	41, // 104: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
+	41, // 105: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
+	47, // 106: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	49, // 107: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	60, // 108: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	63, // 109: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	64, // 110: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	78, // 111: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	78, // 112: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	83, // 113: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	81, // 114: rulebook.v1.Rulebook.Outlet:output_type -> rulebook.v1.OutletReply
+	66, // 115: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	68, // 116: rulebook.v1.Rulebook.RevokeFirst:output_type -> rulebook.v1.RevokeFirstReply
+	70, // 117: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	72, // 118: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	75, // 119: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	87, // 120: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	85, // 121: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	82, // [82:122] is the sub-list for method output_type
+	42, // [42:82] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name
@@ -6779,14 +6867,14 @@ func file_rulebook_proto_init() {
 	}
 	file_rulebook_proto_msgTypes[10].OneofWrappers = []any{}
 	file_rulebook_proto_msgTypes[39].OneofWrappers = []any{}
-	file_rulebook_proto_msgTypes[75].OneofWrappers = []any{}
+	file_rulebook_proto_msgTypes[77].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   88,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,6 +56,7 @@ const (
 	Rulebook_RetireArchive_FullMethodName = "/rulebook.v1.Rulebook/RetireArchive"
 	Rulebook_Outlet_FullMethodName        = "/rulebook.v1.Rulebook/Outlet"
 	Rulebook_Backup_FullMethodName        = "/rulebook.v1.Rulebook/Backup"
+	Rulebook_RevokeFirst_FullMethodName   = "/rulebook.v1.Rulebook/RevokeFirst"
 	Rulebook_Vouch_FullMethodName         = "/rulebook.v1.Rulebook/Vouch"
 	Rulebook_Resolve_FullMethodName       = "/rulebook.v1.Rulebook/Resolve"
 	Rulebook_ReadLog_FullMethodName       = "/rulebook.v1.Rulebook/ReadLog"
@@ -138,6 +139,8 @@ type RulebookClient interface {
 	Outlet(ctx context.Context, in *OutletRequest, opts ...grpc.CallOption) (*OutletReply, error)
 	// Backup streams a snapshot that holds every command answered so far.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error)
+	// RevokeFirst comes before an override. If this voter then leads, it revokes those names before it orders anything else. Operators only.
+	RevokeFirst(ctx context.Context, in *RevokeFirstRequest, opts ...grpc.CallOption) (*RevokeFirstReply, error)
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchReply, error)
 	// Resolve makes this replica's results the cluster's, where no majority agrees. Operators only.
@@ -524,6 +527,16 @@ func (c *rulebookClient) Backup(ctx context.Context, in *BackupRequest, opts ...
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Rulebook_BackupClient = grpc.ServerStreamingClient[BackupPart]
 
+func (c *rulebookClient) RevokeFirst(ctx context.Context, in *RevokeFirstRequest, opts ...grpc.CallOption) (*RevokeFirstReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeFirstReply)
+	err := c.cc.Invoke(ctx, Rulebook_RevokeFirst_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VouchReply)
@@ -661,6 +674,8 @@ type RulebookServer interface {
 	Outlet(context.Context, *OutletRequest) (*OutletReply, error)
 	// Backup streams a snapshot that holds every command answered so far.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error
+	// RevokeFirst comes before an override. If this voter then leads, it revokes those names before it orders anything else. Operators only.
+	RevokeFirst(context.Context, *RevokeFirstRequest) (*RevokeFirstReply, error)
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
 	Vouch(context.Context, *VouchRequest) (*VouchReply, error)
 	// Resolve makes this replica's results the cluster's, where no majority agrees. Operators only.
@@ -784,6 +799,9 @@ func (UnimplementedRulebookServer) Outlet(context.Context, *OutletRequest) (*Out
 }
 func (UnimplementedRulebookServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedRulebookServer) RevokeFirst(context.Context, *RevokeFirstRequest) (*RevokeFirstReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeFirst not implemented")
 }
 func (UnimplementedRulebookServer) Vouch(context.Context, *VouchRequest) (*VouchReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
@@ -1397,6 +1415,24 @@ func _Rulebook_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Rulebook_BackupServer = grpc.ServerStreamingServer[BackupPart]
 
+func _Rulebook_RevokeFirst_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeFirstRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).RevokeFirst(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_RevokeFirst_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).RevokeFirst(ctx, req.(*RevokeFirstRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VouchRequest)
 	if err := dec(in); err != nil {
@@ -1595,6 +1631,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Outlet",
 			Handler:    _Rulebook_Outlet_Handler,
+		},
+		{
+			MethodName: "RevokeFirst",
+			Handler:    _Rulebook_RevokeFirst_Handler,
 		},
 		{
 			MethodName: "Vouch",

@@ -50,14 +50,27 @@ func (t *target) knownRevoked(out *output, members roster) []string {
 	}
 	slices.Sort(names)
 	if names = slices.Compact(names); len(names) > 0 {
-		out.say("These names will be revoked again once the cluster serves. If these disks lack that, they can call until then, and an upgrade of theirs that is due takes effect: %s", strings.Join(names, ", "))
+		out.say("These names will be revoked again, if the new history lacks that: %s", strings.Join(names, ", "))
 	}
 	return names
 }
 
-// awaitOverride waits for the new history to serve, and revokes some names in it.
-func (t *target) awaitOverride(ctx context.Context, out *output, config client.Config, connection *client.Client, revoked []string) error {
+// handOverRevoked comes before an override, so that its history begins with the revocations. A voter that fails must not hold up the recovery.
+func (t *target) handOverRevoked(ctx context.Context, out *output, connection *client.Client, members roster, revoked []string) {
+	if len(revoked) == 0 {
+		return
+	}
 	_ = t.noteRevoked(revoked...) // for a later override, if this one fails. Credentials may be kept where nothing can be written
+	for _, m := range members.voters().where(member.votes) {
+		if err := connection.RevokeFirst(ctx, m.Name, revoked); err != nil {
+			out.say("Warning: %s did not take the revoked names, as no release before 1.4.0 does: %v\n"+
+				"If it leads, they are revoked only once the cluster serves, so check `rulebook versions` for an upgrade of theirs.", m.Name, err)
+		}
+	}
+}
+
+// awaitOverride waits for the new history to serve, and makes sure that some names are revoked in it. That also signs their changes of voters again.
+func awaitOverride(ctx context.Context, out *output, config client.Config, connection *client.Client, revoked []string) error {
 	if err := awaitService(ctx, out, config); err != nil {
 		for _, name := range revoked {
 			out.say("The revocation of %s may have been lost. Once the cluster serves, run `rulebook revoke %[1]s`.", name)
@@ -109,7 +122,7 @@ func (t *target) keepRevocations(ctx context.Context, out *output, config client
 		out.say("%s says that the override lost the revocation of %s. If so, run `rulebook revoke` for each.", parted.Name, strings.Join(lost, ", "))
 		return nil
 	}
-	_ = t.noteRevoked(lost...) // as in awaitOverride
+	_ = t.noteRevoked(lost...) // as in handOverRevoked
 	out.say("revoking again: %s", strings.Join(lost, ", "))
 	config, _ = config.Split()
 	connection, err := client.New(config)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/text"
 )
 
@@ -73,7 +74,7 @@ func FuzzAccess(f *testing.F) {
 	path := filepath.Join(f.TempDir(), "revoked")
 	f.Fuzz(func(t *testing.T, input string) {
 		var revoked Revocations
-		check(t, os.WriteFile(path, []byte(checksum(input)+"\n"+input), 0o600))
+		check(t, os.WriteFile(path, []byte(durable.Checksum([]byte(input))+"\n"+input), 0o600))
 		check(t, revoked.Load(path))
 		for _, name := range revoked.Saved() {
 			if !revoked.Has(name) || revoked.Has("") {

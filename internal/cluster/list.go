@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/durable"
 )
 
 // Voters returns the file's list of them, with the addresses that this copy has.
@@ -117,5 +118,5 @@ type sealedFile struct {
 
 func (f File) checksum() string {
 	text, _ := json.Marshal(f.Voters()) // plain data cannot fail
-	return checksum(string(text))
+	return durable.Checksum(text)
 }

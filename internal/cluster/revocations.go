@@ -2,11 +2,8 @@ package cluster
 
 import (
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -157,8 +154,7 @@ func (r *Revocations) Save(path string) error {
 	r.mu.RLock()
 	names := slices.Sorted(maps.Keys(r.revoked))
 	r.mu.RUnlock()
-	lines := strings.Join(names, "\n") + "\n"
-	if err := durable.OS.WriteFile(path, []byte(checksum(lines)+"\n"+lines), 0o600); err != nil {
+	if err := durable.WriteChecked(path, []byte(strings.Join(names, "\n")+"\n")); err != nil {
 		return err
 	}
 	r.mu.Lock()
@@ -169,17 +165,13 @@ func (r *Revocations) Save(path string) error {
 
 // Load adds the names that Save wrote, if it has written any.
 func (r *Revocations) Load(path string) error {
-	text, err := os.ReadFile(path)
+	text, err := durable.ReadChecked(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	sum, lines, _ := strings.Cut(string(text), "\n")
-	if sum != checksum(lines) {
-		return fmt.Errorf("%s is damaged", path)
-	}
-	names := strings.Fields(lines)
+	names := strings.Fields(string(text))
 	for _, name := range names {
 		r.Add(name)
 	}
@@ -188,5 +180,3 @@ func (r *Revocations) Load(path string) error {
 	r.saved = names
 	return nil
 }
-
-func checksum(text string) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(text))) }

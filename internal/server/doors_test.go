@@ -56,7 +56,7 @@ var doors = []struct {
 	{"Run [an archiver]", "`--archiver`", "archiver", false, []string{"ReportArchive", "Outlet:ARCHIVE"}},
 	{"Change the rules, start a job, or do anything else", "`--role operator`", "", true, []string{
 		"GET /v1/timers/stuck", "StuckTimers", "Stage", "Activate", "Rollback", "Steer", "SetQuotas", "RaiseLevel", "ChangeVoters", "SetPatience", "Download", "StartJob",
-		"DropTable", "Revoke", "SetRelays", "Rehearse", "Cue", "PostPlan", "RetireArchive", "Vouch", "Resolve", "ReadLog", "Rejoin", "Bootstrap", "Outlet", "Outlet:RETIRED_ARCHIVE",
+		"DropTable", "Revoke", "SetRelays", "Rehearse", "Cue", "PostPlan", "RetireArchive", "RevokeFirst", "Vouch", "Resolve", "ReadLog", "Rejoin", "Bootstrap", "Outlet", "Outlet:RETIRED_ARCHIVE",
 	}},
 	{holders: "other nod every caller support", doors: []string{"Position:claim"}}, // which takes room among the receipts
 	{holders: "a1 observer", records: true, doors: []string{"GET /v1/rehearsal/held"}},

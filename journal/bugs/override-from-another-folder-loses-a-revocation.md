@@ -11,7 +11,7 @@ An observer's list is only shown, or its key could end any name. A name that is 
 
 No fix is possible while every trace is out of reach: what is left is then the same as if the name had never been revoked.
 
-**Still open.** The names are revoked only once the new history serves. In an independent test of this fix, by a model, a revoked caller wrote up to nine times meanwhile, and a revoked operator's overdue upgrade took effect. The first leader would have to log the revocations before anything else, which we have not built.
+**Later.** The names were revoked only once the new history served, [which was too late](override-runs-a-revoked-operators-upgrade.md).
 
 **Test.** `lost-revocation.txtar`, `revocation-lost-by-1.3.0.txtar` and `restore-before-a-revocation.txtar`.
 
