@@ -24,6 +24,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`voters add` with one cluster's credentials and another's folder stopped that other cluster](add-with-wrong-folder-stops-other-cluster.md)
 - [An address in another spelling was an unknown subscriber](address-in-another-spelling-is-an-unknown-subscriber.md)
 - [After a lost request, an overshoot takes its neighbour's terms](after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md)
+- [A killed voter was not excused, if the leader had no link to it just then](an-ending-that-the-leader-missed.md)
 - [An overshoot is billed on a neighbour's terms](an-overshoot-is-billed-on-a-neighbours-terms.md)
 - [An overshoot lets a top-up be granted twice](an-overshoot-lets-a-top-up-be-granted-twice.md)
 - [An overshoot takes an overtaken report's cover](an-overshoot-takes-an-overtaken-reports-cover.md)

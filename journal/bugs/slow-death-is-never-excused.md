@@ -1,6 +1,6 @@
 # A voter that is slow to die is never excused
 
-**A limit,** which now lasts only until [the patience](../healing-after-a-lost-site.md) runs out.
+**Mended where no proxy stands between the voters:** see [an ending that the leader missed](an-ending-that-the-leader-missed.md). Behind one, it lasts until [the patience](../healing-after-a-lost-site.md) runs out.
 
 **How it showed.** An independent tester reported it. A power cut then waits for that voter, as for a machine that died in silence. No answer is lost.
 
