@@ -51,29 +51,19 @@ func (o *office) expireAt(e sdk.Entry, at int64, now seen) {
 	o.seen.Put(e, &now)
 }
 
-// lastUse returns the latest time at which an account whose timer is due may have been used without putting that off, or 0.
-func (o *office) lastUse(e sdk.Entry, a *account) int64 {
+// isUnused reports whether an account has certainly not been used since its timer was set to due.
+// Of a timer that release 1.3.0 set, nothing can show that.
+func (o *office) isUnused(e sdk.Entry, a *account, due int64) bool {
 	now := a.seen()
-	shown := max(a.ToppedUpAt, int64(a.Dated), now.Reserved)
-	then, noted := o.seen.Get(e)
-	notice, warned := o.notices.Get(e)
-	// Activity sets the timer to a midnight, and under release 1.3.0 leaves the row of a notice behind.
-	byEarlierNotice := then.Due != a.now && warned && a.now%day != 0
-	switch {
-	case byEarlierNotice && notice.ToppedUpAt == a.ToppedUpAt && shown < a.now:
-		return 0
-	case byEarlierNotice || !noted:
-		return shown
-	case now.Turnover != then.Turnover || now.Reserved > then.Reserved:
-		return max(a.now, shown)
-	}
-	return 0
+	then, _ := o.seen.Get(e)
+	return then.Due == due && now.Turnover == then.Turnover && now.Reserved <= then.Reserved
 }
 
 func (o *office) expire(e sdk.Entry) {
 	record, a := o.accountIn(e)
-	if ends := midnight(o.lastUse(e, &a) + year); ends > a.now {
-		o.expireAt(e, ends, a.seen())
+	if !o.isUnused(e, &a, a.now) { // Taking credit late is better than taking it wrongly.
+		now := a.seen()
+		o.expireAt(e, midnight(max(a.now, a.ToppedUpAt, int64(a.Dated), now.Reserved)+year), now)
 		return
 	}
 	o.seen.Delete(e)

@@ -34,7 +34,7 @@ func (o *office) giveNotice(e sdk.Entry, w Warning) {
 		return
 	}
 	ends := a.now + min(max(int64(w.Seconds), shortestNotice), year)
-	if due := seconds(o.dormancy.Due(e)); due == 0 || ends < due {
+	if due := seconds(o.dormancy.Due(e)); due == 0 || ends < due || !o.isUnused(e, &a, due) {
 		o.expireAt(e, ends, a.seen())
 	}
 }

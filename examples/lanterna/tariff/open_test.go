@@ -31,16 +31,6 @@ func TestAnIMSIFromBeforeV6IsNotGivenAway(t *testing.T) {
 	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: statement(book, "1").IMSI}).Declined("imsi_taken")
 }
 
-func TestAChargeDuringARollbackWithinRelease130PutsOffTheExpiry(t *testing.T) {
-	v5, v6 := filepath.Join(release130(t), "v5"), filepath.Join(release130(t), "v6")
-	if known.Bug(t, "her credit has expired 66 days after a message") {
-		return
-	}
-	if book := chargedUnseen(t, v5, v6); ada(book).Balance == 0 {
-		t.Error("her credit has expired 66 days after a message")
-	}
-}
-
 func TestARenewalMissedUnderRelease130PaysThePriceOfItsTime(t *testing.T) {
 	v5 := filepath.Join(release130(t), "v5")
 	if known.Bug(t, "renewed 8500000") {
@@ -83,23 +73,5 @@ func TestASecondBacklogIsChargedAfterALongOneOfTheSameTime(t *testing.T) {
 	}
 	for _, r := range append(first, second) {
 		n.send(r).OK(nil)
-	}
-}
-
-func TestAnEventDuringARollbackWithinRelease130PutsOffANotice(t *testing.T) {
-	v5, v6 := filepath.Join(release130(t), "v5"), filepath.Join(release130(t), "v6")
-	if known.Bug(t, "her credit has expired") {
-		return
-	}
-	book := sdktest.Start(t, v6)
-	book.Call("open", `{"account": "ada"}`).OK(nil)
-	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
-	giveTenDays(book)
-	book.Upgrade(v5)
-	book.Advance(day)
-	ask(book, "event", 1, 0, oneText).OK(nil)
-	book.Upgrade("../v6")
-	if book.Advance(10 * day); ada(book).Balance == 0 {
-		t.Error("her credit has expired")
 	}
 }

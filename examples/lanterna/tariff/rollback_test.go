@@ -114,23 +114,42 @@ func TestAMissedRenewalPaysItsOwnPriceOnceIfV6ReturnsFirst(t *testing.T) {
 	expectEvents(t, book, "2030-01-07 renewed 8000000 34000000")
 }
 
-// chargedUnseen has one version set Ada's timer, and another charge her without a note of when. Then the timer comes due.
-func chargedUnseen(t *testing.T, v5, v6 string) *sdktest.Book {
-	book := sdktest.Start(t, v6)
+// underRelease130 returns a book on which that release's v6 has set Ada's timer.
+func underRelease130(t *testing.T) *sdktest.Book {
+	book := sdktest.Start(t, filepath.Join(release130(t), "v6"))
 	book.Call("open", `{"account": "ada"}`).OK(nil)
 	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
-	book.Upgrade(v5)
-	book.Advance(300 * day)
-	book.Call("charge", `{"account": "ada", "service": "sms", "units": 1}`).OK(nil)
-	book.Upgrade("../v6")
-	book.Advance(66 * day)
 	return book
 }
 
-func TestCreditThatExpiresTooSoonIsAnnouncedAndCanBeRefunded(t *testing.T) {
-	book := chargedUnseen(t, filepath.Join(release130(t), "v5"), filepath.Join(release130(t), "v6"))
-	expectEvents(t, book, "2031-01-08 credit_expired 970000 0")
-	book.Call("refund", `{"account": "ada", "amount": 970000}`).OK(`{"credited": 970000, "balance": 970000}`)
+// expectExpiry requires Ada's credit to last for so long, and at most two days more.
+func expectExpiry(t *testing.T, book *sdktest.Book, after time.Duration) {
+	t.Helper()
+	if book.Advance(after - time.Second); ada(book).Balance == 0 {
+		t.Errorf("her credit has expired within %v", after)
+	}
+	if book.Advance(2 * day); ada(book).Balance != 0 {
+		t.Errorf("her credit outlasts %v", after)
+	}
+}
+
+func TestAChargeDuringARollbackWithinRelease130PutsOffTheExpiry(t *testing.T) {
+	book := underRelease130(t)
+	book.Upgrade(filepath.Join(release130(t), "v5"))
+	book.Advance(300 * day)
+	book.Call("charge", `{"account": "ada", "service": "sms", "units": 1}`).OK(nil)
+	book.Upgrade("../v6")
+	expectExpiry(t, book, (65+365)*day)
+}
+
+func TestAnEventDuringARollbackWithinRelease130PutsOffANotice(t *testing.T) {
+	book := underRelease130(t)
+	giveTenDays(book)
+	book.Upgrade(filepath.Join(release130(t), "v5"))
+	book.Advance(day)
+	ask(book, "event", 1, 0, oneText).OK(nil)
+	book.Upgrade("../v6")
+	expectExpiry(t, book, (9+365)*day)
 }
 
 func TestAMissedRenewalShortensNoBundle(t *testing.T) {
@@ -141,26 +160,14 @@ func TestAMissedRenewalShortensNoBundle(t *testing.T) {
 	same(t, "bundles", ada(book).Bundles, tariff.Bundle{Offer: 30, Units: 8_000_000, Expires: bought.Expires})
 }
 
-// She was last active long ago or lately, and under that release's rules or before a rollback to them.
-func TestANoticeOfRelease130OutlastsTheUpgrade(t *testing.T) {
-	v5, v6 := filepath.Join(release130(t), "v5"), filepath.Join(release130(t), "v6")
-	for _, c := range []struct {
-		rules string
-		idle  time.Duration
-	}{{v5, 400 * day}, {v5, 40 * day}, {v6, 40 * day}, {"../v6", 40 * day}} {
-		book := sdktest.Start(t, c.rules)
-		book.Call("open", `{"account": "ada"}`).OK(nil)
-		book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
-		if c.rules == "../v6" {
-			book.Upgrade(v6)
-		}
-		ask(book, "event", 1, 0, oneText).OK(nil)
-		book.Advance(c.idle)
-		book.Upgrade(v6)
-		giveTenDays(book)
+// The first notice ends before the fresh one, at a midnight, or after it.
+func TestAFreshNoticeReplacesOneOfRelease130(t *testing.T) {
+	toMidnight := sdktest.Epoch.Truncate(day).Add(day).Sub(sdktest.Epoch)
+	for _, first := range []time.Duration{time.Hour, toMidnight, 10 * day, 20 * day} {
+		book := underRelease130(t)
+		book.Job("notice", tariff.Warning{Seconds: uint32(first.Seconds())})
 		book.Upgrade("../v6")
-		if book.Advance(11 * day); ada(book).Balance != 0 {
-			t.Errorf("%+v: her credit outlasts its notice", c)
-		}
+		giveTenDays(book)
+		expectExpiry(t, book, 10*day)
 	}
 }
