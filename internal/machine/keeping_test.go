@@ -61,3 +61,31 @@ func TestOldRowsDoNotKeepAStuckRecordFromBeingReplaced(t *testing.T) {
 		t.Errorf("the key holds %q, and the migration is %+v", value, m.Catalog().Migration)
 	}
 }
+
+func TestAStuckRecordWithManyOldRowsCanBeReplaced(t *testing.T) {
+	for name, c := range map[string]struct {
+		pad  int
+		fits bool
+	}{"its row fits beside them": {10, true}, "a repair lets its row go": {60_000, false}} {
+		m := startAt(t, release.Highest)
+		for _, name := range []string{"fixed", "hundredths"} {
+			apply(t, m, call(t, m, "set", `{"key": "a", "pad": 60000}`))
+			apply(t, m, append(upgradeCommands(m, variant(t, name), words{"keep-old"}), Command{Kind: Sweep})...)
+		}
+		apply(t, m, call(t, m, "set", `{"key": "a", "note": "panic", "pad": %d}`, c.pad))
+		apply(t, m, append(upgradeCommands(m, variant(t, "fourth"), words{"keep-old"}), Command{Kind: Sweep})...)
+		replace := call(t, m, "set", `{"key": "a", "note": "anew"}`)
+		if !c.fits {
+			if r := receiptOf(t, m, replace); r.Reason != protocol.RecordStuck {
+				t.Errorf("%s: before the repair, it got %+v", name, r)
+			}
+			apply(t, m, upgradeCommands(m, variant(t, "fourth"), words{"repair"})...)
+		}
+		if r := receiptOf(t, m, replace); r.Outcome != OK || m.Catalog().Migration != nil {
+			t.Errorf("%s: it got %+v", name, r)
+		}
+		if value, _, _ := m.Peek([]byte("a")); len(value) < 120_000 || bytes.Contains(value, []byte("panic")) != c.fits {
+			t.Errorf("%s: the key holds the wrong old rows, in %d bytes", name, len(value))
+		}
+	}
+}

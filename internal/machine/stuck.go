@@ -37,8 +37,10 @@ func (tx *transaction) useStuck(r *touched, stuck *stuckError, how use) bool {
 		gone = how.table == entry.Records && r.Plain() && release.ReplaceableStuckRecords.At(u.level)
 	case stuck.reason == protocol.RepairNeeded: // nothing is wrong with the entry
 	case how.kind == puts:
-		if gone = u.convertsOnlyTheRecord() && (len(u.migration.kept) == 0 || u.catalog.HasRoomToKeep(&r.Entry)); gone {
+		if u.convertsOnlyTheRecord() { // Its old row fares as in a conversion.
 			u.migration.keepRows(&r.Entry)
+			u.shedKept(&r.Entry)
+			gone = u.oversize(&r.Entry) == nil
 		}
 	default:
 		if r.deleted = append(r.deleted, how.table); u.ownAllConverted(r.deleted) {

@@ -167,6 +167,13 @@ func init() {
 		register(name, 2, bank[Tenths](10, 1), sdk.From(toTenthsFixed))
 	case "hundredths":
 		register(name, 3, bank[Hundredths](100, 0), sdk.From(toHundredths))
+	case "fourth": // a layout with the same type
+		register(name, 4, bank[Hundredths](100, 0), sdk.From(func(key string, old *Hundredths, _ int64) Hundredths {
+			if strings.HasPrefix(old.Note, "panic") {
+				panic("cannot convert " + key)
+			}
+			return *old
+		}))
 	case "no-conversion":
 		register(name, 2, bank[Tenths](10, 0), sdk.Conversion[Tenths]{})
 	case "other-previous":
