@@ -115,7 +115,7 @@ func (u *upgrades) encodeSteps(e *encoder) {
 		e.flag(s.converts)
 		e.flag(s.late)
 		if release.RepairsSpareLaterPasses.At(u.level) {
-			e.flag(s.sparesPass)
+			e.uint32(s.pass)
 		}
 	}
 }
@@ -141,6 +141,9 @@ func (u *upgrades) decodeSteps(d *decoder) {
 	}
 	if s := u.schedule; s != nil {
 		s.KeepOld, s.converts, s.late = d.flag(), d.flag(), d.flag()
-		s.sparesPass = release.RepairsSpareLaterPasses.At(u.level) && d.flag()
+		if release.RepairsSpareLaterPasses.At(u.level) {
+			s.pass = d.uint32()
+			d.require(s.pass <= r.Stamp)
+		}
 	}
 }

@@ -137,10 +137,6 @@ func (m *Machine) beginPass(u upgrades, r Registry, g Migration) {
 	g.Version, g.From, g.To = u.active().Number, u.layout(), u.layout()
 	g.StartedAt, g.Total, g.Left = m.time, m.table.Len(), m.table.Len()
 	u.migration = &migration{Migration: g, began: g.Version}
-	if u.schedule.Pending() && release.RepairsSpareLaterPasses.At(u.level) {
-		s := *u.schedule
-		s.sparesPass, u.schedule = true, &s
-	}
 	if m.publish(u); g.Left == 0 {
 		m.endMigration()
 	}

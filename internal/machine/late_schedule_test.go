@@ -7,6 +7,11 @@ import (
 
 // A restore makes the new voters ready, so it ends a schedule's wait. The version must not get the timers of a time at which calls ran the old one.
 func TestARestoreKeepsAScheduleLate(t *testing.T) {
+	t.Run("with other voters", func(t *testing.T) { restoreALateSchedule(t, 1) })
+	t.Run("with the same voters, whose votes stay", func(t *testing.T) { restoreALateSchedule(t, 3) })
+}
+
+func restoreALateSchedule(t *testing.T, voters int) {
 	for seconds, want := range map[int64]string{
 		20: "ok balance=-10 tick=60 lines=3", // calls were still held, so all five ticks cost 2
 		40: "ok balance=-5 tick=60 lines=3",
@@ -23,8 +28,11 @@ func TestARestoreKeepsAScheduleLate(t *testing.T) {
 
 		s.m = restore(t, save(t, s.m.Snapshot()), Options{Loader: new(loader)})
 		defer s.m.Close()
-		if err := s.m.Refound(1); err != nil {
+		if err := s.m.Refound(voters); err != nil {
 			t.Fatal(err)
+		}
+		if voters == g.Voters {
+			s.run(words{"vote", "voter=1"})
 		}
 		s.now = 50 * second
 		for _, key := range []string{"seen", "idle"} {

@@ -36,6 +36,9 @@ func (m *Machine) raiseLevel(level int) error {
 			r.movedTo = r.repair
 		}
 		u.setRegistry(r)
+		if !release.RepairsSpareLaterPasses.At(m.upgrades.level) {
+			u.namePassInSchedule()
+		}
 		m.publish(u)
 		m.castShadow(true)
 	}

@@ -31,8 +31,8 @@ type Schedule struct {
 	converts bool // it changes the layout of some table
 	late     bool // calls may have run since its time, so it owns only the timers that are due after it is activated
 
-	// sparesPass says that a pass has begun since it was scheduled, so that none which it was meant to repair is left. It is from level 5 on.
-	sparesPass bool
+	// pass is the id of the only pass that it may repair: the latest when it was scheduled, or when the level was raised to 5.
+	pass uint32
 }
 
 // Pending reports whether s is still to be judged. It may be nil.
@@ -106,7 +106,18 @@ func (m *Machine) schedule(c *Command, d *schema.Description) {
 		By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes), Probation: c.Probation, Rises: c.Rises,
 	}
 	u.schedule.KeepOld, u.schedule.converts = c.KeepOld, release.Entries.At(u.level) && !m.keepsLayouts(d)
+	u.namePassInSchedule()
 	m.publish(u)
+}
+
+// passID is that of the latest pass. Each has its own, since it is the stamp that the pass gives to entries.
+func (u *upgrades) passID() uint32 { return u.registry.Stamp }
+
+func (u *upgrades) namePassInSchedule() {
+	if u.schedule != nil && release.RepairsSpareLaterPasses.At(u.level) {
+		s := *u.schedule
+		s.pass, u.schedule = u.passID(), &s
+	}
 }
 
 func (r *Receipt) refuseHeld() {
@@ -165,8 +176,8 @@ func (m *Machine) applyOnSchedule(d *draft) error {
 func (m *Machine) keepSchedule() error {
 	s := m.upgrades.schedule
 	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation, Rises: s.Rises, KeepOld: s.KeepOld}
-	c.sparesPass = s.sparesPass
-	if (!m.Catalog().Repairable() || s.sparesPass && len(m.Catalog().Timers) == 0) && release.LateRepairUpgrades.At(m.upgrades.level) {
+	c.sparesPass = release.RepairsSpareLaterPasses.At(m.upgrades.level) && s.pass != m.upgrades.passID()
+	if (!m.Catalog().Repairable() || c.sparesPass && len(m.Catalog().Timers) == 0) && release.LateRepairUpgrades.At(m.upgrades.level) {
 		c.Repair = false // Nothing is left to convert, and its rules are still wanted.
 	}
 	d, err := m.judge(c)
