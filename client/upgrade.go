@@ -42,6 +42,7 @@ type UpgradeOptions struct {
 	KeepOld bool
 	// KeepIfRoom has Rehearse set its plan's KeepOld if the old rows fit with ease. If they do not, it blocks
 	// at each field whose values change, unless Discard names it. It is off because the caller must then pass that on to Upgrade. Set it if you do. See journal/keeping-old-rows-by-default.md.
+	// With it, the repair of a migration that keeps old rows keeps them too.
 	KeepIfRoom bool
 	// Discard names the fields whose values a rewrite may destroy for good. Rehearse blocks one that would destroy any other.
 	Discard []string
@@ -148,8 +149,8 @@ func (u *upgrade) begin(ctx context.Context) error {
 	if u.Size == 0 {
 		return &Error{Code: api.CodeBadRequest, Message: "the module is empty"}
 	}
-	if u.options.KeepOld {
-		if err := u.checkKeeping(ctx); err != nil {
+	if o := &u.options; o.KeepOld || o.KeepIfRoom && o.Repair {
+		if err := u.settleKeeping(ctx); err != nil {
 			return err
 		}
 	}
@@ -157,14 +158,19 @@ func (u *upgrade) begin(ctx context.Context) error {
 	return nil
 }
 
-// checkKeeping cannot leave this to the replica. One of release 1.2.0 would skip the field, and rewrite the records with nothing kept.
-func (u *upgrade) checkKeeping(ctx context.Context) error {
+// settleKeeping has a repair go on keeping what its migration keeps, unless it is told otherwise.
+// It cannot leave the level to the replica. One of release 1.2.0 would skip the field, and rewrite the records with nothing kept.
+func (u *upgrade) settleKeeping(ctx context.Context) error {
 	if _, err := u.client.LatestIndex(ctx); err != nil { // after which its status is not stale
 		return err
 	}
 	own, err := u.client.Status(ctx, u.client.Current())
-	if err != nil || own.Level >= keepingLevel {
+	if err != nil {
 		return err
+	}
+	u.options.KeepOld = u.options.KeepOld || own.Migration != nil && own.Migration.KeepsOld
+	if !u.options.KeepOld || own.Level >= keepingLevel {
+		return nil
 	}
 	message := fmt.Sprintf("keeping the old rows needs format level %d, and the cluster is at level %d; raise it first with `rulebook level --raise %[1]d`", keepingLevel, own.Level)
 	return &Error{Code: protocol.WrongLevel, Message: message}

@@ -197,6 +197,8 @@ type Migration struct {
 	Paused    bool   `json:"paused"`
 	// RepairNeeded says that a repair was rolled back, so no record is converted until another repair comes.
 	RepairNeeded bool `json:"repair_needed,omitempty"`
+	// KeepsOld says that a key with no room for its old rows is stuck, and does not go on without them.
+	KeepsOld bool `json:"keeps_old,omitempty"`
 	// Doing is empty if it only converts the records. Otherwise it is a phrase such as "running the job goodwill", and From may equal To.
 	Doing string `json:"doing,omitempty"`
 }

@@ -52,7 +52,7 @@ func (r *Replica) Status() status.Status {
 		if m := s.Catalog.Migration; m != nil {
 			own.Migration = &status.Migration{
 				Version: m.Version, From: m.From, To: m.To, Total: m.Total, Converted: m.Total - s.Usage.Unconverted, Stuck: m.Stuck, Paused: m.Paused,
-				RepairNeeded: s.Catalog.RepairNeeded, Doing: s.Catalog.DescribePass(),
+				RepairNeeded: s.Catalog.RepairNeeded, KeepsOld: m.KeepOld && len(m.Tables) > 0, Doing: s.Catalog.DescribePass(),
 			}
 		}
 		own.Probation, own.Schedule = probationOf(s), scheduleOf(s)
