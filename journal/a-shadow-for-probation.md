@@ -21,7 +21,19 @@ The same test passed rules that open accounts which they cannot charge, since th
 
 It also found that a key in the shadow fell ever further behind a repeating timer. Now the shadow runs a key's timers whenever the state does so again.
 
-**What it costs.** Up to 10,000 calls run twice, the second time on one core. On three workers of a busy machine, so many of Lanterna's top-ups took 87 to 100 ms with a probation, and 28 to 45 ms without one, over three runs each. The shadow held 3 MB.
+**What a whole shadow cost.** Up to 10,000 calls ran twice, the second time on one core. On three workers of a busy machine, so many of Lanterna's top-ups took 87 to 100 ms with a probation, and 28 to 45 ms without one, over three runs each. The shadow held 3 MB.
 A change of layout has no shadow, since the old rules cannot run.
 
-**What stays.** If the shadow begins at a raise, or outgrows its bounds, or a job begins, it may lack a spoilt row, so the call must fail on blank rows as well. A call that fails only because a new price left another balance counts, since a spoilt row is no different.
+**From the whole to a sample.** A shadow that had to be whole [slowed every call](bugs/probation-slows-calls-after-a-change-of-prices.md), and [excused too little](bugs/job-or-full-shadow-lets-one-caller-roll-back.md) once it was not.
+
+| Way | Why not, or why |
+|---|---|
+| Begin at the first failure | It costs sound rules nothing, but misses accounts that are all opened before any is charged |
+| Keep the calls, and replay them when one fails | It still copies every record, needs the same bounds, and makes one call pay for thousands |
+| Judge by callers | It passes rules that spoil the rows of a sole gateway |
+| **Follow what a budget allows, and blame only on evidence** | Chosen. A write that is not followed takes its keys out, so no entry is stale. Blank rows went, with the notions of a late and a whole shadow |
+
+Only the last was built. The budget is fuel, paid for by logged time, so a quiet cluster follows everything. A sample would see only its share of the spoilt rows. So once it has shown one, failures on other keys count too.
+
+**What stays.** A call that fails only because a new price left another balance counts, since a spoilt row is no different. So does bad input on a row that only the new rules would have made.
+Rules that spoil few rows on a busy cluster may miss the sample. A job runs in the shadow too, so rows that it spoils are excused. After the repair of a migration or a job every failure counts, since no proven code can say what that pass should have written.

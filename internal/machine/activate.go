@@ -230,7 +230,7 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 		g.findKept(u.registry)
 	}
 	m.publish(u)
-	m.castShadow(false)
+	m.castShadow()
 }
 
 // succeed ends the active version at an index, and appends the next.

@@ -148,6 +148,7 @@ type Usage struct {
 	ReceiptBytes     uint64         // in all
 	LongReceiptBytes uint64         // of those, the long-lived receipts'
 	Probation        protocol.Tally // so far, if the active version is on probation
+	ShadowBytes      int64          // of that probation; no quota counts them
 }
 
 // Layouts counts the records by layout.

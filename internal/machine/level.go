@@ -40,7 +40,7 @@ func (m *Machine) raiseLevel(level int) error {
 			u.namePassInSchedule()
 		}
 		m.publish(u)
-		m.castShadow(true)
+		m.castShadow()
 	}
 	return nil
 }

@@ -60,31 +60,25 @@ func (c *Catalog) provenReferee() *Version {
 	return nil
 }
 
-// failedBefore reports whether a call would have failed with no upgrade: proven rules fail it too, and still do on the rows
-// that they would have written. If some of those may be unknown, it must fail on blank rows as well.
+// failedBefore reports whether a call would have failed with no upgrade: proven rules fail it too, and the shadow does not blame its rows.
+// Once that has shown one spoilt row, the entries that it lacks get no benefit of the doubt.
 func (m *Machine) failedBefore(o *order) (bool, error) {
 	if m.shadow.of == 0 {
 		return false, nil
 	}
-	if fail, err := m.refereesFail(o); !fail {
+	if opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed }); opinion != outcomes.WouldNotAccept {
 		return false, err
 	}
 	s := &understudy{m.workers[0], m.shadow}
-	if outcome, err := s.run(o); err != nil || outcome != Failed || s.lackedARow() {
+	outcome, err := s.run(o)
+	if err != nil {
 		return false, err
 	}
-	if m.shadowIsWhole() {
-		return true, nil
+	if outcome == OK || outcome == Declined || s.lackedARow() {
+		m.shadow.spoilt = true
+		return false, nil
 	}
-	tx := &m.workers[0].tx
-	tx.blankRows = true
-	defer func() { tx.blankRows = false }()
-	return m.refereesFail(o)
-}
-
-func (m *Machine) refereesFail(o *order) (bool, error) {
-	opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed })
-	return opinion == outcomes.WouldNotAccept, err
+	return !s.spoilt || !s.missedAKey(), nil
 }
 
 // askReferees says whether any of them gives a call a better outcome. It runs in the call's turn,

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/release"
 )
 
@@ -61,7 +60,7 @@ func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the short tests are for the race detector, and this has one goroutine")
 	}
-	wasm, err := build.Module(t.Context(), "testdata/spoiling")
+	wasm, err := buildSpoiling()
 	if err != nil {
 		t.Fatal(err)
 	}

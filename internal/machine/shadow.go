@@ -8,16 +8,15 @@ import (
 	"example.com/rulebook/internal/release"
 )
 
-// A shadow holds the entries that were written during a probation, as the proven rules would have left them. It is part of the
+// A shadow holds some entries that were written during a probation, as the proven rules would have left them. It is part of the
 // state, and is never changed in place, so a head needs no copy of it. The zero value is no shadow. understudy.go keeps it.
 type shadow struct {
-	of    uint32 // the version with those rules
-	jobs  uint32 // that had begun before it
-	calls uint32 // that it has followed
-	late  bool   // unproven rules had written before it began
-	bytes int64
-	sum   table.Sum
-	root  *shadowNode
+	of     uint32 // the version with those rules
+	paidAt int64  // the logged time that pays for its work so far
+	spoilt bool   // it has shown a spoilt row, under the active version
+	bytes  int64
+	sum    table.Sum
+	root   *shadowNode
 }
 
 // A shade is one entry of a shadow, or the lack of one.
@@ -43,13 +42,42 @@ func (s *shadow) find(key []byte, seed uint64) *shade {
 
 // put copies the record.
 func (s *shadow) put(r table.Record, exists bool, seed uint64) {
-	if old := s.find(r.Key, seed); old != nil {
-		s.bytes, s.sum = s.bytes-quotaBytes(old.Key, len(old.Value)), s.sum.Minus(old.sum(seed))
-	}
+	s.subtract(r.Key, seed)
 	r.Key, r.Value = bytes.Clone(r.Key), bytes.Clone(r.Value)
 	next := &shade{r, exists}
 	s.bytes, s.sum = s.bytes+quotaBytes(r.Key, len(r.Value)), s.sum.Plus(next.sum(seed))
 	s.root = s.root.with(next, table.Hash(r.Key, seed).Lo)
+}
+
+func (s *shadow) forget(key []byte, seed uint64) {
+	if s.subtract(key, seed) {
+		s.root = s.root.without(key, table.Hash(key, seed).Lo)
+	}
+}
+
+// subtract takes a key's entry out of the totals, and reports whether there is one.
+func (s *shadow) subtract(key []byte, seed uint64) bool {
+	old := s.find(key, seed)
+	if old != nil {
+		s.bytes, s.sum = s.bytes-quotaBytes(old.Key, len(old.Value)), s.sum.Minus(old.sum(seed))
+	}
+	return old != nil
+}
+
+// without needs the key to be there. Any child may take its place, since their paths agree so far.
+func (n *shadowNode) without(key []byte, path uint64) *shadowNode {
+	clone := *n
+	if !bytes.Equal(n.Key, key) {
+		clone.below[path&1] = n.below[path&1].without(key, path>>1)
+		return &clone
+	}
+	for side, child := range n.below {
+		if child != nil {
+			clone.shade, clone.below[side] = child.shade, child.without(child.Key, 0)
+			return &clone
+		}
+	}
+	return nil
 }
 
 func (n *shadowNode) with(next *shade, path uint64) *shadowNode {
@@ -72,6 +100,13 @@ func (n *shadowNode) appendAll(all []*shade) []*shade {
 	return n.below[1].appendAll(n.below[0].appendAll(append(all, n.shade)))
 }
 
+// sorted hides the tree's shape, which a snapshot does not keep.
+func (s *shadow) sorted() []*shade {
+	all := s.root.appendAll(nil)
+	slices.SortFunc(all, func(a, b *shade) int { return bytes.Compare(a.Key, b.Key) })
+	return all
+}
+
 func (h *shade) sum(seed uint64) table.Sum {
 	return table.Hash(h.Value, table.Hash(h.Key, seed+uint64(h.Layout)<<1+uint64(flag(h.exists))).Lo)
 }
@@ -80,9 +115,8 @@ func (h *shade) sum(seed uint64) table.Sum {
 func (s *shadow) encodeSummary(e *encoder, level int) {
 	if release.OnlyNewFailuresCount.At(level) {
 		e.uint32(s.of)
-		e.uint32(s.jobs)
-		e.uint32(s.calls)
-		e.flag(s.late)
+		e.int64(s.paidAt)
+		e.flag(s.spoilt)
 		e.sum(s.sum)
 	}
 }
@@ -91,8 +125,7 @@ func (s *shadow) encode(e *encoder, level int) {
 	if s.encodeSummary(e, level); s.of == 0 {
 		return
 	}
-	all := s.root.appendAll(nil)
-	slices.SortFunc(all, func(a, b *shade) int { return bytes.Compare(a.Key, b.Key) })
+	all := s.sorted()
 	e.count(len(all))
 	for _, h := range all {
 		e.string(string(h.Key))
@@ -106,7 +139,7 @@ func (s *shadow) decode(d *decoder, u *upgrades, seed uint64) {
 	if !release.OnlyNewFailuresCount.At(u.level) {
 		return
 	}
-	s.of, s.jobs, s.calls, s.late = d.uint32(), d.uint32(), d.uint32(), d.flag()
+	s.of, s.paidAt, s.spoilt = d.uint32(), d.int64(), d.flag()
 	sum := d.sum()
 	if s.of != 0 {
 		for range d.count() {

@@ -60,14 +60,16 @@ type weighed struct {
 	bytes    int64
 }
 
-// CatalogBytes returns what the modules and the jobs take.
+// CatalogBytes returns what the modules, the jobs and a probation's shadow take.
 func (k *Keeper) CatalogBytes() int64 {
 	if !k.Live() {
 		k.weighed = weighed{}
-	} else if c, snapshot := k.cfg.Applier.Head().Catalog, k.Snapshots.onDisk.Index; c != k.weighed.catalog || snapshot != k.weighed.snapshot {
+		return 0
+	}
+	if c, snapshot := k.cfg.Applier.Head().Catalog, k.Snapshots.onDisk.Index; c != k.weighed.catalog || snapshot != k.weighed.snapshot {
 		k.weighed = weighed{c, snapshot, c.Bytes()}
 	}
-	return k.weighed.bytes
+	return k.weighed.bytes + k.cfg.Applier.Head().Usage.ShadowBytes
 }
 
 // noteFetch takes the end of a copy that the replica cannot do without. Once one has lacked room, the log gives way until one succeeds.

@@ -58,11 +58,22 @@ func rent(tx sdk.Tx[Account], c Change) (Account, error) {
 	return *account, nil
 }
 
+var accounts = sdk.Records[Account]()
+
+func promote(e sdk.Entry, _ struct{}) {
+	account, _ := accounts.Get(e)
+	account.Plan++
+	accounts.Put(e, account)
+}
+
 func init() {
 	if is(dearer) {
 		prices = []int64{11, 22}
 	}
-	sdk.Register(sdk.Rules[Account]{Name: "plans", Layout: 1, Methods: []sdk.Method[Account]{sdk.Write("choose", "", choose), sdk.Write("charge", "", charge), sdk.Write("rent", "", rent)}})
+	sdk.Register(sdk.Rules[Account]{
+		Name: "plans", Layout: 1, Parts: []sdk.Part{sdk.Job(accounts, "promote", "", promote)},
+		Methods: []sdk.Method[Account]{sdk.Write("choose", "", choose), sdk.Write("charge", "", charge), sdk.Write("rent", "", rent)},
+	})
 }
 
 func main() {}

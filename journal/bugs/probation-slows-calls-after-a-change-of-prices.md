@@ -1,0 +1,19 @@
+# Just after a change of prices, the p99 through Diameter was about 200 ms
+
+**Found by** [a comparison of two commits](../the-cost-of-level-5.md), by a model. No release had it.
+
+**How it showed.** At 60,000 requests a second, the window of the price change went from 38 ms to 193.
+
+**Cause.** [The probation's shadow](../a-shadow-for-probation.md) ran each of the first 10,000 writes again, on the one goroutine that accepts them.
+
+**Fix.** The shadow has a budget of fuel, and follows a sample when that runs out.
+The state machine alone, on two cores of a busy machine, applied 10,000 of Lanterna's initial requests, logged at that rate. Each figure is the median of seven runs:
+
+| | No probation | With one |
+|---|--:|--:|
+| Before | 55 ms | 143 ms |
+| After | 60 ms | 79 ms |
+
+**Test.** `TestTheShadowFollowsFewOfABusyClustersWrites`.
+
+**Cost.** Rules that spoil only a few rows of a busy cluster may miss the sample.
