@@ -52,6 +52,9 @@ const SuccessorMark = '+'
 // NoRelays is the entry in the list of relays that allows nothing. It is a new cluster's whole list.
 const NoRelays = "-"
 
+// EarlierTopics stands for the Kafka topics of which a cluster could keep no note. Its own note is the logged time at which that ended, in nanoseconds.
+const EarlierTopics = "*"
+
 // VotersChanged refuses a list of voters that does not follow the present one. It is retryable.
 const VotersChanged = "voters_changed"
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"time"
+
+	"example.com/rulebook/api/protocol"
 )
 
 // Brokers can lose a topic together with its cursors, and the next run would then look like the first.
@@ -22,7 +25,7 @@ type Notes interface {
 // A note is what must outlast a topic's cursors.
 type note struct {
 	From   uint64 `json:"from"`
-	Split  bool   `json:"split,omitempty"`
+	Split  int64  `json:"split_from,omitempty"`
 	Lifts  []lift `json:"lifts,omitempty"`
 	Spread int    `json:"spread"`
 }
@@ -45,11 +48,22 @@ func (e *Exporter) tryNote(ctx context.Context, text string) {
 	e.unnoted.Store(e.Notes.NoteTopic(ctx, e.Topic, text) != nil)
 }
 
-// canNote reports whether the lack of a note means anything. It tries another name, since the topic's must wait for its first cursor.
-func (e *Exporter) canNote(ctx context.Context) bool {
+// splitFrom returns form.Split for a topic that has left no trace. It may have had whole lines all the same,
+// until the cluster began to keep notes, and its exporter had time to make one.
+func (e *Exporter) splitFrom(ctx context.Context) int64 {
+	if e.Notes == nil {
+		return 0
+	}
 	ctx, cancel := context.WithTimeout(ctx, askWithin/6)
 	defer cancel()
-	return e.Notes != nil && e.Notes.NoteTopic(ctx, "", "") == nil
+	text, raised, err := e.Notes.FindTopic(ctx, protocol.EarlierTopics)
+	if at, err := strconv.ParseInt(text, 10, 64); raised && err == nil {
+		return at + int64(2*inspectEvery)
+	}
+	if err != nil || e.Notes.NoteTopic(ctx, "", "") != nil { // The topic's own note must wait for its first cursor.
+		return 0
+	}
+	return 1
 }
 
 // traces are what shows that a topic has been exported to, besides its cursors.
@@ -92,7 +106,7 @@ func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
 	}
 	switch {
 	case t == traces{}:
-		a.at.Split = a.canNote(ctx)
+		a.at.Split = a.splitFrom(ctx)
 	case a.Reset:
 	case t.hadRecords && a.Query.FromNow:
 		return fmt.Errorf("topic %s has had records, but %s has no cursor, so beginning now may skip writes. "+
@@ -103,5 +117,6 @@ func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
 	default:
 		a.Log.Warn("the topic has been exported to before, and has no cursor, so writes are sent again", "after", a.at.Through)
 	}
-	return nil
+	_, err := a.recoverLifts(ctx, &a.at.form)
+	return err
 }

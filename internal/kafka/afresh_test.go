@@ -2,12 +2,15 @@ package kafka
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"example.com/rulebook/api/feed"
+	"example.com/rulebook/api/protocol"
 )
 
 type notebook map[string]string
@@ -89,5 +92,23 @@ func TestALineThatWentWholeIsNotSentAgainInParts(t *testing.T) {
 		if n := b.broker.PartitionInfo(topic, 0).HighWatermark; n != want {
 			t.Errorf("topic %s got the line as %d records", topic, n)
 		}
+	}
+}
+
+// The first run is below level 5, and the second after the raise.
+func TestATopicThatIsLostBeforeItIsNotedKeepsWholeLines(t *testing.T) {
+	b := newRig(t)
+	steps := []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}
+	source := feedOf("h", []feed.Write{{Index: 1, Time: began, Steps: steps}, {Index: 2, Time: began.Add(time.Hour), Steps: steps}})
+	must(t, b.runThrough(1, source))
+	b.broker.Close()
+	b.boot(t.TempDir())
+	must(t, b.runThrough(2, source, notebook{protocol.EarlierTopics: fmt.Sprint(began.UnixNano())}.use))
+	var ids []string
+	for _, r := range b.records(int(b.broker.PartitionInfo("charges", 0).HighWatermark)) {
+		ids = append(ids, header(r, "id"))
+	}
+	if strings.Join(ids, " ") != "h:1 h:2 h:2:2" {
+		t.Errorf("the lines came as %v", ids)
 	}
 }

@@ -89,6 +89,9 @@ func (e *Exporter) attempt(ctx context.Context) (err error) {
 	if err := a.prepare(ctx); err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
+	if err := e.confirmDoubt(ctx); err != nil {
+		return err
+	}
 	e.encoding = e.at
 	query := e.Query
 	query.After, query.History, query.FromNow = e.at.Through, e.at.History, false

@@ -38,9 +38,9 @@ type cursor struct {
 // A form is what a topic's past means for its next records.
 type form struct {
 	Reset string `json:"reset,omitempty"` // see resetHeader
-	// Split says that each key's steps have a record of their own. A topic that has had whole lines
-	// must go on so, since consumers would not know the parts of one for repeats.
-	Split bool   `json:"split,omitempty"`
+	// Split is the logged time from which each key's steps have a record of their own, or 0 for never.
+	// A line that may have gone whole must do so again, since consumers would not know its parts for repeats.
+	Split int64  `json:"split_from,omitempty"`
 	Lifts []lift `json:"lifts,omitempty"`
 	Doubt *doubt `json:"doubt,omitempty"`
 }
@@ -133,7 +133,8 @@ func (a *attempt) findPlace(ctx context.Context) error {
 		saved, err = a.afterLatestReset(ctx, saved, a.seen-1)
 	}
 	if a.Reset && errors.Is(err, errNoCursor) {
-		return nil
+		_, err := a.recoverLifts(ctx, &a.at.form)
+		return err
 	} else if err != nil {
 		return err
 	}
@@ -147,6 +148,9 @@ func (a *attempt) findPlace(ctx context.Context) error {
 	a.Log.Info("resuming from the topic's cursor", "after", saved.Through, "history", saved.History)
 	if saved.Flags = a.flags(); saved.Reset == "" { // Release 1.3.0 has saved it, and may have dropped a name.
 		saved.Reset, saved.Joins = a.at.Reset, []join{{"", saved.History, saved.Through, saved.Through}}
+		if _, err := a.recoverLifts(ctx, &saved.form); err != nil {
+			return err
+		}
 	}
 	a.at, a.began = saved, saved
 	return nil

@@ -95,7 +95,7 @@ func TestLargeEventsAndStepsGoInPieces(t *testing.T) {
 func TestEachKeysStepsGoWithItsCalls(t *testing.T) {
 	step := func(key, name string) feed.Step { return feed.Step{Key: []byte(key), Name: name} }
 	w := feed.Write{Index: 9, Time: began, Steps: []feed.Step{step("ann", "timer:renew"), step("ann", "job:gift"), step("bob", "job:gift")}}
-	d, err := (&Exporter{encoding: cursor{form: form{Split: true}}}).encode(part("h", w))
+	d, err := (&Exporter{encoding: cursor{form: form{Split: 1}}}).encode(part("h", w))
 	must(t, err)
 	var got []string
 	for _, r := range d.records {

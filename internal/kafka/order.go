@@ -2,14 +2,17 @@ package kafka
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"example.com/rulebook/api/feed"
+	"example.com/rulebook/client"
 )
 
 // A new history's writes may be logged earlier than those that it has lost, and consumers would take them for repeats.
@@ -45,6 +48,8 @@ type doubt struct {
 	Sent  rank   `json:"sent"`            // a write that the topic has after that
 	First bool   `json:"first,omitempty"` // and its history had none in between
 	Above int64  `json:"above"`           // the highest time in the topic
+
+	unsure bool // that write may have been sent under another filter, so only the source can say whether it is lost
 }
 
 func (f *form) rankOf(w *feed.Write) rank {
@@ -72,6 +77,47 @@ func (f *form) decide(w *feed.Write, history string) (lifts bool) {
 	return lifts
 }
 
+// liftsHeader has a form's lifts, for as long as logged time has not passed them. So they outlast the cursor.
+const liftsHeader = "lifts"
+
+func (f *form) withLifts(headers []kgo.RecordHeader, w *feed.Write) []kgo.RecordHeader {
+	if !slices.ContainsFunc(f.Lifts, func(l lift) bool { return l.Base+w.Time.UnixMilli() > w.Time.UnixNano() }) {
+		return headers
+	}
+	text, _ := json.Marshal(f.Lifts) // plain data cannot fail
+	return append(slices.Clip(headers), kgo.RecordHeader{Key: liftsHeader, Value: text})
+}
+
+// recoverLifts gives a form the lifts of the partitions' last records, and reports whether it lacked any.
+func (a *attempt) recoverLifts(ctx context.Context, f *form) (lacked bool, _ error) {
+	spans, err := a.spans(ctx, a.Topic)
+	if err != nil {
+		return false, err
+	}
+	records, err := a.fetch(ctx, a.Topic, lastOffsets(spans))
+	if errors.Is(err, kerr.TopicAuthorizationFailed) {
+		a.tellUnreadable()
+		return false, nil
+	}
+	for _, r := range records {
+		var lifts []lift
+		if json.Unmarshal([]byte(header(r, liftsHeader)), &lifts) == nil && len(lifts) > len(f.Lifts) {
+			f.Lifts, f.Doubt, lacked = lifts, nil, true
+		}
+	}
+	return lacked, err
+}
+
+func lastOffsets(spans map[int32]span) map[int32]int64 {
+	last := map[int32]int64{}
+	for partition, s := range spans {
+		if !s.empty() {
+			last[partition] = s.end - 1
+		}
+	}
+	return last
+}
+
 // findDoubt returns nil if the topic has no write after an index, or cannot be searched.
 func (a *attempt) findDoubt(ctx context.Context, saved cursor, after uint64) (*doubt, error) {
 	searching, cancel := context.WithTimeout(ctx, askWithin/2)
@@ -83,7 +129,7 @@ func (a *attempt) findDoubt(ctx context.Context, saved cursor, after uint64) (*d
 	} else if err != nil {
 		return nil, err
 	}
-	d := &doubt{After: after, Of: saved.History, First: saved.From <= after, Above: highest}
+	d := &doubt{After: after, Of: saved.History, First: true, Above: highest, unsure: !a.sentAlike(saved)}
 	for partition, w := range saved.Last {
 		last := parseRank(w.Order)
 		d.Above = max(d.Above, last.Time)
@@ -97,17 +143,59 @@ func (a *attempt) findDoubt(ctx context.Context, saved cursor, after uint64) (*d
 		sent, follows := parseRank(header(e.next, "order")), header(e.next, followsHeader)
 		if end, _ := saved.endOf(header(e.next, resetHeader)); sent.Index > end {
 			known = min(known, end)
-		} else if header(e.next, resetHeader) == "" { // Before release 1.4.0, nothing said under which filter it was sent.
-			d.First = false
+		} else if header(e.next, resetHeader) == "" && !strings.HasPrefix(header(e.next, "id"), saved.History+":") {
+			d.First = false // An earlier override may have lost it.
 		} else if (d.Sent == rank{} || sent.Index < d.Sent.Index) {
 			d.Sent = sent
 		}
+		if header(e.next, resetHeader) == "" { // Before release 1.4.0, nothing said under which filter it was sent, or what it follows.
+			d.unsure, d.First = true, d.First && (e.before != "" || e.next.Offset == 0)
+		}
 		d.First = d.First && (follows == e.before || parseRank(follows).Index <= after)
 	}
-	if d.First = d.First && d.Sent.Index <= known; d.Sent == (rank{}) {
+	if d.First = d.First && d.Sent.Index <= known && (d.unsure || saved.From <= after); d.Sent == (rank{}) {
 		return nil, nil
 	}
 	return d, nil
+}
+
+// confirmDoubt drops one that is unsure, unless the source shows that its history lacks the write that was sent.
+func (e *Exporter) confirmDoubt(ctx context.Context) error {
+	d := e.at.Doubt
+	if d == nil || !d.unsure {
+		return nil
+	}
+	lacks, err := e.sourceLacks(ctx, d.Sent)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	} else if retryable(err) {
+		e.wait(noReplica, err.Error())
+		return errBeginAgain
+	}
+	if d.unsure = false; !lacks {
+		e.at.Doubt = nil
+	}
+	return nil
+}
+
+func (e *Exporter) sourceLacks(ctx context.Context, sent rank) (bool, error) {
+	if e.Query.Until == 0 { // A replica would wait for an index that is yet to come.
+		for part, err := range e.Source(ctx, client.FeedQuery{FromNow: true, History: e.at.History}) {
+			if err != nil || markBefore(&part).Through < sent.Index {
+				return err == nil, err
+			}
+			break
+		}
+	}
+	same := func(w feed.Write) bool { return sent == e.at.rankOf(&w) || sent == rank{w.Time.UnixNano(), w.Index} }
+	for part, err := range e.Source(ctx, client.FeedQuery{After: sent.Index - 1, Until: sent.Index, History: e.at.History}) {
+		if err != nil || slices.ContainsFunc(part.Writes, same) {
+			return false, err
+		} else if part.Through >= sent.Index {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // An edge is where a partition passes an index. Repeats can make several, so only the follows header proves that none is missed.
@@ -119,12 +207,7 @@ type edge struct {
 // searchAfter bisects each partition, beginning at its end. It also returns the highest time that it met.
 func (a *attempt) searchAfter(ctx context.Context, saved cursor, after uint64) (edges map[int32]edge, highest int64, err error) {
 	left, err := a.spans(ctx, a.Topic)
-	edges, probes := map[int32]edge{}, map[int32]int64{}
-	for partition, s := range left {
-		if !s.empty() {
-			probes[partition] = s.end - 1
-		}
-	}
+	edges, probes := map[int32]edge{}, lastOffsets(left)
 	for err == nil && len(probes) > 0 {
 		var records map[int32]*kgo.Record
 		records, err = a.fetch(ctx, a.Topic, probes)

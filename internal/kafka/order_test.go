@@ -40,7 +40,7 @@ func feedOf(history string, writes []feed.Write) func(*Exporter) {
 	return func(e *Exporter) {
 		e.Query.History = history
 		e.Source = func(_ context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
-			stretch := slices.DeleteFunc(slices.Clone(writes), func(w feed.Write) bool { return w.Index <= q.After || w.Index > q.Until })
+			stretch := slices.DeleteFunc(slices.Clone(writes), func(w feed.Write) bool { return w.Index <= q.After || w.Index > q.Until || !q.Match(&w) })
 			return func(yield func(client.FeedPart, error) bool) {
 				yield(client.FeedPart{Writes: stretch, Mark: feed.Mark{Through: q.Until, History: history}}, nil)
 			}
@@ -113,12 +113,8 @@ func TestANarrowerFilterLiftsNothingThatRelease130Sent(t *testing.T) {
 	for _, history := range []string{"h", "later"} {
 		t.Run(history, func(t *testing.T) {
 			b, writes := newRig(t), []feed.Write{write(1, 1), write(2, 2)}
-			must(t, b.runThrough(0, feedOf("h", nil)))
-			d, err := b.exporter().encode(part("h", writes...))
-			must(t, err)
-			old := &kgo.Record{Topic: "charges.cursor", Key: []byte("charges"), Value: []byte(`{"through":2,"history":"h"}`)}
-			must(t, b.client().ProduceSync(t.Context(), &d.records[0], &d.records[1], old).FirstErr())
-			must(t, b.runThrough(2, feedOf(history, writes[1:]), resetTo(0), func(e *Exporter) { e.Query.History = "" }))
+			b.sendAsRelease130(part("h", writes...))
+			must(t, b.runThrough(2, feedOf(history, writes), resetTo(0), func(e *Exporter) { e.Query.History, e.Query.Methods = "", []string{writes[1].Method} }))
 			if records := b.records(3); header(records[1], "order") != header(records[2], "order") {
 				t.Errorf("write 2 had the order %s, and now has %s", header(records[1], "order"), header(records[2], "order"))
 			}
@@ -136,5 +132,105 @@ func TestALiftEndsOnceLoggedTimeHasPassedTheLostWrites(t *testing.T) {
 	var consumer billing
 	if consumer.readAll(b); consumer.String() != "old:1 old:2 new:2 new:3 new:4" {
 		t.Errorf("it has booked %v", &consumer)
+	}
+}
+
+func (b *rig) sendAsRelease130(p client.FeedPart) {
+	if b.broker.TopicInfo("charges") == nil {
+		must(b.t, b.runThrough(0, feedOf(p.History, nil)))
+	}
+	d, err := b.exporter().encode(p)
+	must(b.t, err)
+	producer := b.client()
+	for _, r := range append(d.records, kgo.Record{Topic: "charges.cursor", Key: []byte("charges"), Value: p.Mark.AppendLine(nil)}) {
+		must(b.t, producer.ProduceSync(b.t.Context(), &r).FirstErr())
+	}
+}
+
+// wantBooked reads the topic as a consumer that never sets a mark back.
+func (b *rig) wantBooked(ids string) {
+	b.t.Helper()
+	var consumer billing
+	if consumer.readAll(b); consumer.String() != ids {
+		b.t.Errorf("it has booked %v, and not %s", &consumer, ids)
+	}
+}
+
+func TestOrderRisesAboveLostWritesThatWereSentOtherwise(t *testing.T) {
+	old := part("old", write(8, 1), write(10, 60))
+	for name, send := range map[string]func(*rig){
+		"by release 1.3.0": func(b *rig) { b.sendAsRelease130(old) },
+		"with other flags": func(b *rig) {
+			must(b.t, b.runThrough(10, feedOf("old", old.Writes), func(e *Exporter) { e.Quoted = true }))
+		},
+	} {
+		for _, index := range []uint64{9, 10, 11} {
+			t.Run(fmt.Sprint(name, " ", index), func(t *testing.T) {
+				b := newRig(t)
+				send(b)
+				e := b.exporter()
+				resetTo(8)(e)
+				e.Query.History = "new"
+				e.Source = func(_ context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+					p := part("new", write(index, 2))
+					if q.Until > index {
+						t.Errorf("it waits for index %d", q.Until)
+					} else if q.FromNow || q.Until != 0 && q.Until < index {
+						p.Writes = nil
+					}
+					return func(yield func(client.FeedPart, error) bool) { yield(p, nil) }
+				}
+				must(t, e.Run(t.Context()))
+				b.wantBooked(fmt.Sprint("old:8 old:10 new:", index))
+			})
+		}
+	}
+}
+
+// Each reset goes further back than it had to, in a history that has lost nothing.
+func TestNoKeptWriteThatRelease130SentIsLifted(t *testing.T) {
+	kept := []feed.Write{write(1, 1), write(2, 2), write(3, 3)}
+	for name, c := range map[string]struct {
+		sent   []client.FeedPart
+		booked string
+	}{
+		"the filter is wider now":        {[]client.FeedPart{part("h", kept[2])}, "h:3"},
+		"an earlier override lost write": {[]client.FeedPart{part("g", write(1, 0)), part("h", kept...)}, "g:1 h:1 h:2 h:3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			for _, p := range c.sent {
+				b.sendAsRelease130(p)
+			}
+			must(t, b.runThrough(3, feedOf("later", kept), resetTo(0)))
+			b.wantBooked(c.booked)
+		})
+	}
+}
+
+// Below level 5, the cluster has no note of a lift.
+func TestOrderRisesThoughTheCursorIsLostWhileTimeLags(t *testing.T) {
+	later := feedOf("new", []feed.Write{write(1, 2), write(2, 3)})
+	for name, goOn := range map[string]func(*rig) error{
+		"its topic is lost": func(b *rig) error {
+			must(b.t, b.broker.DeleteTopic("charges.cursor"))
+			return b.runThrough(2, later, func(e *Exporter) { e.Query.After = 1 })
+		},
+		"the reset is repeated": func(b *rig) error {
+			b.sendAsRelease130(client.FeedPart{Mark: feed.Mark{Through: 1, History: "old"}})
+			return b.runThrough(2, later, resetTo(0))
+		},
+		"release 1.3.0 replaces it": func(b *rig) error {
+			b.sendAsRelease130(client.FeedPart{Mark: feed.Mark{Through: 1, History: "new"}})
+			return b.runThrough(2, later)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			must(t, b.runThrough(1, feedOf("old", []feed.Write{write(1, 60)})))
+			must(t, b.runThrough(1, later, resetTo(0)))
+			must(t, goOn(b))
+			b.wantBooked("old:1 new:1 new:2")
+		})
 	}
 }

@@ -76,7 +76,7 @@ func (e *Exporter) encode(part client.FeedPart) (*delivery, error) {
 
 // addWrite splits a line of the steps of several keys. The first part has the line's own id, and the others are numbered from 2.
 func (c *encoder) addWrite(w *feed.Write) error {
-	if w.Method != "" || len(w.Steps) < 2 || !c.encoding.Split {
+	if w.Method != "" || len(w.Steps) < 2 || c.encoding.Split == 0 || w.Time.UnixNano() < c.encoding.Split {
 		return c.addLine(w, 0)
 	}
 	var keys []string
@@ -158,7 +158,7 @@ func (c *encoder) newRecord(w *feed.Write, key []byte, number int) kgo.Record {
 		c.text = fmt.Appendf(c.text, ":%010d", number)
 	}
 	c.headers = append(c.headers, kgo.RecordHeader{Key: "id", Value: c.text[id:order]}, kgo.RecordHeader{Key: "order", Value: c.text[order:]})
-	return kgo.Record{Topic: c.Topic, Key: key, Headers: c.headers[len(c.headers)-2:], Timestamp: w.Time}
+	return kgo.Record{Topic: c.Topic, Key: key, Headers: c.encoding.withLifts(c.headers[len(c.headers)-2:], w), Timestamp: w.Time}
 }
 
 // add asks for the short form only of a value that must go in pieces.

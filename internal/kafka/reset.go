@@ -84,16 +84,16 @@ func (a *attempt) reset(ctx context.Context, saved cursor) error {
 		a.Log.Warn("the reset skips writes", "after", saved.Through, "through", a.at.Through, "history", saved.History)
 	}
 	a.at.From, a.at.Resets, a.at.Split, a.at.Lifts = a.at.Through, saved.Resets+1, saved.Split, saved.Lifts
-	if lost != nil || !a.sentAlike(saved) {
-		return nil
+	if lost == nil && a.sentAlike(saved) {
+		if a.at.Through <= saved.Through {
+			a.at.From, a.at.Doubt = min(a.at.From, saved.From), saved.Doubt
+		}
+		joins := append(saved.Joins, join{saved.Reset, saved.History, saved.Through, a.at.Through})
+		a.at.Serial, a.at.Since, a.at.Joins = saved.Serial, saved.Since, joins[max(len(joins)-mostJoins, 0):]
 	}
-	if a.at.Through <= saved.Through {
-		a.at.From, a.at.Doubt = min(a.at.From, saved.From), saved.Doubt
-	}
-	joins := append(saved.Joins, join{saved.Reset, saved.History, saved.Through, a.at.Through})
-	a.at.Serial, a.at.Since, a.at.Joins = saved.Serial, saved.Since, joins[max(len(joins)-mostJoins, 0):]
-	if a.at.History == saved.History {
-		return nil
+	// If the records know more than the cursor, this repeats a reset whose own cursors are lost.
+	if repeated, err := a.recoverLifts(ctx, &a.at.form); err != nil || repeated || a.at.History == saved.History {
+		return err
 	}
 	doubt, err := a.findDoubt(ctx, saved, a.at.Through)
 	a.at.Doubt = cmp.Or(doubt, a.at.Doubt)

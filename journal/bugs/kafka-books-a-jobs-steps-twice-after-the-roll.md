@@ -9,8 +9,10 @@
 **Fix.** The cursor says whether the topic's lines are split, and only a new topic's are. Switching at some index would not do, since an exporter of 1.3.0 may still run beside the new one.
 An independent test then lost such a topic whole at level 4, and it passed for new. So a topic is split only if the cluster would have had a note of it, which takes level 5 and a voter.
 
-**Left open.** Such a topic still passes for new if it is lost whole before any exporter has noted it, and is begun again after the raise (`TestATopicThatIsLostBeforeItIsNotedKeepsWholeLines`).
+Such a topic still passed for new if it was lost whole before any exporter had noted it, and was begun again after the raise.
+So the raise notes its own time, and no topic splits a line from before then, or from the two minutes in which a running exporter makes its note.
+To split only what is logged after a topic begins would also cover an exporter of 1.3.0 that is left running after the raise. But it would put the steps of every new topic's backlog out of their keys' order.
 
-**Test.** `TestALineThatWentWholeIsNotSentAgainInParts`.
+**Test.** `TestALineThatWentWholeIsNotSentAgainInParts`, `TestATopicThatIsLostBeforeItIsNotedKeepsWholeLines` and `TestARaiseNotesWhenTopicsBeganToBeNoted`.
 
 **Cost.** In a topic that began below level 5, such a line stays under its first key, as release 1.3.0 documents.

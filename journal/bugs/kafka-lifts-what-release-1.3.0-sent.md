@@ -10,4 +10,4 @@
 
 **Test.** `TestANarrowerFilterLiftsNothingThatRelease130Sent`.
 
-**Cost.** Where 1.3.0 sent the lost writes, `order` can still go down, as that release documents.
+**Cost.** Where 1.3.0 had sent the lost writes, `order` could go down, until [a later fix](kafka-order-goes-down-without-its-cursor.md).

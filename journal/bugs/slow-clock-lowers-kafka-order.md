@@ -61,7 +61,7 @@ A reset into another history bisects each partition for its first record after t
 If the new history's first write is another, the histories have parted, and nothing from there on was ever sent. Those writes are lifted [just above](kafka-lift-runs-ahead-of-the-clock.md) the topic's highest `order`, until logged time catches up. If it is the same write, nothing is lifted.
 So *a* gets a higher `order` on a return to its history, and the argument above does not apply.
 
-Where the evidence is incomplete, as after retention, writes are lifted only if the new history passes over a record that the topic has. A record of release 1.3.0 is [no evidence](kafka-lifts-what-release-1.3.0-sent.md).
+Where the evidence is incomplete, as after retention, writes are lifted only if the new history passes over a record that the topic has. A record of release 1.3.0 counts [only if the source confirms it](kafka-order-goes-down-without-its-cursor.md).
 The manual keeps the step of setting marks back: a salvage and a `resolve` send a reversed write again with the same time and index.
 
 **Test.** `TestOrderRisesAcrossAnOverrideWithASlowClock`, and `TestAConsumerThatNeverSetsAMarkBackTakesEachWriteOnce`, which mixes overrides and resends at random. Its first runs failed, since lost records of an earlier override spoilt the proof.
