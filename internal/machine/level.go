@@ -30,6 +30,9 @@ func (m *Machine) raiseLevel(level int) error {
 		if len(u.relays.list) == 0 && release.RaiseClosesRelays.At(level) {
 			u.relays = relays{list: []string{protocol.NoRelays}}
 		}
+		if release.Outlets.At(level) && !release.Outlets.At(m.upgrades.level) {
+			u.outlets = firstOutlets(m.time)
+		}
 		u.setVersions(u.versions, u.modules) // whose encoding depends on the level, as the registry's does
 		r := *u.registry
 		if !release.StepsKeepTheirPlaces.At(m.upgrades.level) {

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"slices"
+	"strconv"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/table"
@@ -69,6 +70,11 @@ func newOutlets(list []Outlet) outlets {
 		all.sum = table.Hash(e, 0)
 	}
 	return all
+}
+
+// firstOutlets are those of a state that has just been raised to a level which has any.
+func firstOutlets(now int64) outlets {
+	return newOutlets([]Outlet{{Kind: Topic, Place: protocol.EarlierTopics, Note: strconv.FormatInt(now, 10), Time: now}})
 }
 
 func (all outlets) encode(e *encoder) {
