@@ -86,7 +86,9 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 	case found:
 		t.note = new(note)
 		json.Unmarshal([]byte(text), t.note) // One that cannot be read still shows that there was a topic.
-	case err == nil || a.Reset || !a.Query.FromNow: // An operator may have to export from a cluster that has no majority.
+	case err == nil:
+	case a.Reset || !a.Query.FromNow: // An operator may have to export from a cluster that has no majority.
+		a.unanswered++
 	case retryable(err) || ctx.Err() != nil:
 		a.wait("no replica says whether the topic is new", err.Error())
 		return t, errBeginAgain
@@ -98,7 +100,7 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 
 // beginAfresh refuses a place that may skip writes, in a topic that may only have lost its cursor.
 func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
-	if t.note != nil {
+	if a.at.Founds = true; t.note != nil {
 		a.at.Split, a.at.Lifts = t.note.Split, t.note.Lifts
 	}
 	if t.note != nil && t.hadRecords {
@@ -119,4 +121,20 @@ func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
 	}
 	_, err := a.recoverLifts(ctx, &a.at.form)
 	return err
+}
+
+// checkStillNew comes just before a topic's first cursor, since the source may have taken long to give anything.
+func (a *attempt) checkStillNew(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	cursors, err := a.spans(ctx, a.cursorTopic())
+	switch {
+	case err != nil:
+		return err
+	case a.unanswered == 1: // Now that a replica gives the feed, it is worth one more try.
+		a.unanswered++
+	case cursors[0].end == a.seen:
+		return nil
+	}
+	return a.lookAgain()
 }

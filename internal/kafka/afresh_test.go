@@ -3,7 +3,9 @@ package kafka
 import (
 	"context"
 	"fmt"
+	"iter"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/client"
 )
 
 type notebook map[string]string
@@ -111,4 +114,41 @@ func TestATopicThatIsLostBeforeItIsNotedKeepsWholeLines(t *testing.T) {
 	if strings.Join(ids, " ") != "h:1 h:2 h:2:2" {
 		t.Errorf("the lines came as %v", ids)
 	}
+}
+
+// One exporter finds the topic new, and is held up. Another begins it meanwhile.
+func TestExportersThatBothFindATopicNewSendItAlike(t *testing.T) {
+	steps := []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}
+	source := feedOf("h", []feed.Write{{Index: 1, Time: began, Steps: steps}, {Index: 2, Time: began, Steps: steps}})
+	for name, quoted := range map[string]bool{"the same flags": false, "other flags": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			meanwhile := sync.OnceValue(func() error { return b.runThrough(1, source, notebook{}.use) })
+			err := b.runThrough(2, source, func(e *Exporter) {
+				read := e.Source
+				e.Quoted, e.Source = quoted, func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+					meanwhile()
+					return read(ctx, q)
+				}
+			})
+			must(t, meanwhile())
+			if n := b.broker.PartitionInfo("charges", 0).HighWatermark; quoted && (err == nil || n != 2) || !quoted && (err != nil || n != 4) {
+				t.Errorf("the topic has %d records, and the late exporter ended with %v", n, err)
+			} else if last := header(b.records(int(n))[n-1], "id"); !quoted && last != "h:2:2" {
+				t.Errorf("the last record is %s", last)
+			}
+		})
+	}
+}
+
+// Its exporter died before it saw that it had come second.
+func TestAFirstCursorThatCameSecondIsPassedOver(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(3))
+	second := &kgo.Record{Topic: "charges.cursor", Key: []byte("charges"), Value: []byte(`{"through":5,"history":"h"}`),
+		Headers: []kgo.RecordHeader{{Key: seriesHeader, Value: []byte(`{"founds":true}`)}}}
+	must(t, b.client().ProduceSync(t.Context(), second).FirstErr())
+	b.setBackWrites(1)
+	must(t, b.runThrough(6))
+	b.wantBooked("h:1 h:2 h:3 h:4 h:5 h:6")
 }

@@ -196,6 +196,11 @@ func (a *attempt) deliver(ctx context.Context, deliveries <-chan *delivery) (err
 
 // sendRound moves the exporter's place over a round once Kafka has taken it whole.
 func (a *attempt) sendRound(ctx context.Context, round []*delivery) error {
+	if a.at.Founds {
+		if err := a.checkStillNew(ctx); err != nil {
+			return err
+		}
+	}
 	// Without a first cursor, a crash would lose the place that "now" stood for, and no loss could be made good.
 	if a.began.History == "" {
 		a.at.History = round[0].History

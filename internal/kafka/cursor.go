@@ -30,6 +30,7 @@ type cursor struct {
 	Resets    uint64            `json:"resets,omitempty"` // how many there have been
 	Joins     []join            `json:"joins,omitempty"`  // the latest of those, oldest first
 	Seen      int64             `json:"seen,omitempty"`   // no cursor before this offset has had more resets
+	Founds    bool              `json:"founds,omitempty"` // its exporter found no cursor, so it is void unless it lies at Seen
 	form
 
 	spread int
@@ -71,6 +72,9 @@ func (a *attempt) saveCursor(ctx context.Context) error {
 	if err := a.produce(ctx, []*kgo.Record{r}); err != nil {
 		return err
 	}
+	if a.at.voidAt(r.Offset) {
+		return a.lookAgain()
+	}
 	a.at = a.at.savedAt(r.Offset)
 	a.own[string(r.Key)] = a.at
 	return a.followResets(ctx, r.Offset)
@@ -81,11 +85,17 @@ func (c cursor) savedAt(offset int64) cursor {
 	if c.Serial == 0 {
 		c.Since = offset
 	}
-	c.Serial++
+	c.Serial, c.Founds = c.Serial+1, false
 	return c
 }
 
-var errNoCursor = errors.New("is not a cursor")
+// voidAt reports whether another exporter has begun the topic before this cursor could.
+func (c cursor) voidAt(offset int64) bool { return c.Founds && offset != c.Seen }
+
+var (
+	errNoCursor = errors.New("is not a cursor")
+	errVoid     = errors.New("the cursor is void")
+)
 
 // readCursor returns the first at or after an offset. Compaction never removes the topic's last.
 func (a *attempt) readCursor(ctx context.Context, offset int64) (c cursor, err error) {
@@ -101,6 +111,9 @@ func parseCursor(r *kgo.Record) (c cursor, _ error) {
 	if json.Unmarshal(r.Value, &c.Mark) != nil || json.Unmarshal([]byte(series), &c) != nil || c.History == "" {
 		return cursor{}, fmt.Errorf("record %d of topic %s %w: choose another topic, or say where to begin with --reset and --after", r.Offset, r.Topic, errNoCursor)
 	}
+	if c.voidAt(r.Offset) {
+		return cursor{}, errVoid
+	}
 	if c.Flags == "" { // It is from before release 1.4.0.
 		c.From, c.Seen = c.Through, r.Offset
 	}
@@ -108,29 +121,41 @@ func parseCursor(r *kgo.Record) (c cursor, _ error) {
 	return c.savedAt(r.Offset), nil
 }
 
-// findPlace chooses between the topic's cursor and the place that the exporter was given.
-func (a *attempt) findPlace(ctx context.Context) error {
+// latestCursor returns errVoid if the topic has none that counts.
+func (a *attempt) latestCursor(ctx context.Context) (cursor, error) {
 	cursors, err := a.spans(ctx, a.cursorTopic())
 	if err != nil {
-		return err
-	}
-	if cursors[0].empty() {
-		traces, err := a.findTraces(ctx)
-		if err != nil {
-			return err
-		}
-		// Another exporter may have begun meanwhile. It saves a cursor before it leaves any trace.
-		if cursors, err = a.spans(ctx, a.cursorTopic()); err != nil {
-			return err
-		}
-		if a.seen = cursors[0].end; cursors[0].empty() {
-			return a.beginAfresh(ctx, traces)
-		}
+		return cursor{}, err
 	}
 	a.seen = cursors[0].end
-	saved, err := a.readCursor(ctx, a.seen-1)
-	if err == nil {
-		saved, err = a.afterLatestReset(ctx, saved, a.seen-1)
+	for offset := a.seen - 1; offset >= cursors[0].start; offset-- {
+		if saved, err := a.readCursor(ctx, offset); err == nil {
+			return a.afterLatestReset(ctx, saved, offset)
+		} else if err != errVoid {
+			return saved, err
+		}
+	}
+	return cursor{}, errVoid
+}
+
+// lookAgain ends the attempt, and has the next one find its place as if it were the first.
+func (e *Exporter) lookAgain() error {
+	e.prepared = false
+	return errBeginAgain
+}
+
+// findPlace chooses between the topic's cursor and the place that the exporter was given.
+func (a *attempt) findPlace(ctx context.Context) error {
+	saved, err := a.latestCursor(ctx)
+	if err == errVoid {
+		traces, unknown := a.findTraces(ctx)
+		if unknown != nil {
+			return unknown
+		}
+		// Another exporter may have begun meanwhile. It saves a cursor before it leaves any trace.
+		if saved, err = a.latestCursor(ctx); err == errVoid {
+			return a.beginAfresh(ctx, traces)
+		}
 	}
 	if a.Reset && errors.Is(err, errNoCursor) {
 		_, err := a.recoverLifts(ctx, &a.at.form)

@@ -171,7 +171,9 @@ func (a *attempt) findTrueCursor(ctx context.Context) (_ cursor, found bool, _ e
 	for back, offset := int64(1), end; offset > first; back *= 2 {
 		offset = max(end-back, first)
 		c, err := a.readCursor(ctx, offset)
-		if err != nil {
+		if err == errVoid {
+			continue
+		} else if err != nil {
 			return c, false, err
 		}
 		c, ours := a.at.asEarlier(c)

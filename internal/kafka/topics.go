@@ -38,9 +38,9 @@ func (a *attempt) prepare(ctx context.Context) error {
 		return err
 	}
 	if !a.prepared {
-		given := a.at
+		a.at = a.given
 		if err := a.findPlace(ctx); err != nil {
-			a.at = given
+			a.at = a.given
 			return err
 		}
 		a.prepared = true
