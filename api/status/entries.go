@@ -61,6 +61,10 @@ type Timers struct {
 	RepairReorders string `json:"repair_reorders,omitempty"`
 }
 
+// TimersHeld explains why only a repair is taken while Timers.RepairNeeded holds.
+const TimersHeld = "a repair was rolled back, and the timers that it took over have no code. " +
+	"Nothing was changed. First choose some, by upgrading with a repair that keeps the layouts"
+
 // Timer counts the keys for which a timer is set.
 type Timer struct {
 	Name string `json:"name"`

@@ -21,8 +21,16 @@ func (s *Server) checkHarm(ctx context.Context, c *machine.Command) *api.Refusal
 		return nil
 	}
 	_, catalog, refusal := s.look(ctx)
-	if refusal != nil || c.Replaces != 0 && c.Replaces != catalog.Active().Number || c.Kind == machine.Job && c.Name != "" && catalog.LatestRun(c.JobID) != nil {
-		return refusal // It is a repeat, or the machine refuses it.
+	if refusal != nil {
+		return refusal
+	}
+	return s.harmOf(c, catalog)
+}
+
+// harmOf judges a command, or its rehearsal, by a catalog that is up to date.
+func (s *Server) harmOf(c *machine.Command, catalog *machine.Catalog) *api.Refusal {
+	if catalog == nil || c.Replaces != 0 && c.Replaces != catalog.Active().Number || c.Kind == machine.Job && c.Name != "" && catalog.LatestRun(c.JobID) != nil {
+		return nil // It is a repeat, or the machine refuses it.
 	}
 	timers := s.backend.Status().Timers
 	switch {
@@ -40,8 +48,7 @@ func checkHeld(timers *status.Timers) *api.Refusal {
 	if timers == nil || !timers.RepairNeeded {
 		return nil
 	}
-	return refuse(protocol.RepairNeeded, "a repair was rolled back, and the timers that it took over have no code. "+
-		"Nothing was changed. First choose some, by upgrading with a repair that keeps the layouts")
+	return refuse(protocol.RepairNeeded, status.TimersHeld)
 }
 
 // checkModules refuses an upgrade after which overdue timers would need more old modules than a replica with some memory keeps compiled.

@@ -87,11 +87,15 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	if d.Probation != nil {
 		request.Probation, request.Rises = termsOf(d.Probation)
 	}
+	command := machine.Command{Kind: machine.Activate, Replaces: d.Replaces, Repair: d.Repair}
+	if d.Job != "" {
+		command = machine.Command{Kind: machine.Job}
+	}
+	if refusal := s.harmOf(&command, s.backend.Catalog()); refusal != nil {
+		return &rehearsal.Refused{Receipt: machine.Receipt{Index: index, Outcome: machine.Refused, Reason: refusal.Code, Detail: refusal.Message}}
+	}
 	var account any
 	if d.Job != "" {
-		if refusal := checkHeld(s.backend.Status().Timers); refusal != nil {
-			return &rehearsal.Refused{Receipt: machine.Receipt{Outcome: machine.Refused, Reason: refusal.Code, Detail: refusal.Message}}
-		}
 		account, err = run(participant, stream, request, participant.DryRun)
 	} else {
 		account, err = s.rehearseModule(participant, stream, request, d.Module, index)
