@@ -11,7 +11,7 @@ import (
 func TestTheNaturalWayStaysOffTheHeap(t *testing.T) {
 	book := sdktest.Start(t, "testdata/natural/old")
 	book.Call("put", `{"history": [{"note": "a", "amount": 1, "tags": ["x"]}, {"amount": 2}]}`).OK(nil)
-	book.Upgrade("testdata/natural")
+	book.Upgrade("testdata/natural", sdktest.Force()) // which lacks put
 
 	objects := func(v sdktest.Value) uint64 {
 		var counted struct{ Objects uint64 }

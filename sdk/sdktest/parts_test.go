@@ -98,7 +98,7 @@ func startSplit(t testing.TB) *sdktest.Book {
 	}
 	book := sdktest.Start(t, split+"/v1")
 	book.Call("open", `{"account": "ada", "balance": 10, "minutes": 30, "region": "south"}`).OK(nil)
-	book.Upgrade(split+"/v2", sdktest.KeepOld())
+	book.Upgrade(split+"/v2", sdktest.KeepOld(), sdktest.Force()) // which lacks open
 	book.Call("charge", `{"account": "ada"}`).OK(`{"balance": 9, "region": "th"}`)
 	book.Advance(2 * time.Hour)
 	return book
@@ -111,7 +111,7 @@ func TestASplitIsMendedFromTheKeptRows(t *testing.T) {
 	if a := book.Call("spin", `{"account": "ada"}`).Failed("out_of_fuel"); !strings.Contains(a.Detail, "sdk.getRow") {
 		t.Errorf("the fuel went to %s", a.Detail)
 	}
-	book.Upgrade(split + "/v3")
+	book.Upgrade(split+"/v3", sdktest.Force()) // which lacks charge
 	book.Call("show", `{"account": "ada"}`).OK(`{"balance": 9, "region": "south"}`)
 	book.Drop("record@1")
 	if book.HasRow("record@1", "ada") || book.HasRow("bundle", "ada") || book.Record("ada").Layout != 3 {

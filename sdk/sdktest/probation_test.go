@@ -25,7 +25,7 @@ func TestAVersionFailsItsProbationAsInACluster(t *testing.T) {
 			return last
 		}
 		fill()
-		book.Upgrade(jars+"stingy", options...)
+		book.Upgrade(jars+"stingy", append(options, Force())...)
 		if got := fill().Version; got != want {
 			t.Errorf("version %d answers, and not %d", got, want)
 		}

@@ -75,7 +75,7 @@ func TestACallSaysWhereItsFuelWent(t *testing.T) {
 func TestAStuckRecordIsRepaired(t *testing.T) {
 	book := sdktest.Start(t, v1)
 	book.Call("add", change{"mallory", 5})
-	if err := book.Activate(v2); err != nil {
+	if err := book.Activate(v2, sdktest.Force()); err != nil {
 		t.Fatal(err)
 	}
 	if stuck := book.Sweep(); !slices.Equal(stuck, []string{"mallory"}) {
@@ -111,7 +111,7 @@ func TestWrongExpectationsFailTheTest(t *testing.T) {
 		`there is no record "eve"`:  func(b *sdktest.Book) { b.Record("eve").Is(nil) },
 		"or a string of JSON":       func(b *sdktest.Book) { b.Call("add", map[string]any{}) },
 		"never goes back":           func(b *sdktest.Book) { b.Advance(-1) },
-		"panic: cannot convert":     func(b *sdktest.Book) { b.Call("add", change{"mallory", 1}); b.Upgrade(v2) },
+		"panic: cannot convert":     func(b *sdktest.Book) { b.Call("add", change{"mallory", 1}); b.Upgrade(v2, sdktest.Force()) },
 	} {
 		w := witness{t, make(chan string, 1)}
 		book := sdktest.Start(w, v1)

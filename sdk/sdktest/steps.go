@@ -133,6 +133,9 @@ func (b *Book) Job(name string, args any) {
 // StartJob starts a job, or returns the reason why a cluster would refuse it. It reaches a row when a command touches that, or at [Book.Sweep].
 func (b *Book) StartJob(name string, args any) error {
 	b.t.Helper()
+	if err := b.checkHeld(); err != nil {
+		return err
+	}
 	catalog := b.machine.Catalog()
 	c := machine.Command{Kind: machine.Job, JobID: fmt.Sprint(len(catalog.Jobs)), Name: name}
 	d := catalog.Active().Description

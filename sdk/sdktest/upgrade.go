@@ -16,6 +16,7 @@ type Option func(*options)
 type options struct {
 	sheets    build.Sheets
 	keepOld   bool
+	force     bool
 	probation protocol.Terms
 	rises     []string
 }
@@ -25,7 +26,13 @@ func Sheet(name, file string) Option {
 	return func(o *options) { o.sheets.Files[name] = file }
 }
 
-// KeepOld keeps the rows that an upgrade converts, for sdk.Former. It is off because a cluster keeps them unasked only if it has room.
+// Force goes ahead with an upgrade that its rehearsal blocks. It is off because `rulebook upgrade` would stop there.
+// Set it to test what faulty rules do. See journal/bugs/test-kit-runs-no-rehearsal.md.
+func Force() Option {
+	return func(o *options) { o.force = true }
+}
+
+// KeepOld keeps the rows that an upgrade converts, for sdk.Former. It is off because they are kept unasked if there is ample room.
 // Set it to test rules that mend a wrong rewrite. See journal/steps-from-outside.md.
 func KeepOld() Option {
 	return func(o *options) { o.keepOld = true }
@@ -59,7 +66,8 @@ func (b *Book) Upgrade(rules string, options ...Option) {
 	}
 }
 
-// Activate makes rules the next version, or returns the reason why a cluster would refuse them.
+// Activate makes rules the next version, or returns the reason why a cluster would refuse them, or their rehearsal would block them.
+// That is run on the test's records and its calls since the last upgrade, and judges all but speed.
 // Records keep their layout until a command or a timer touches them, or until [Book.Sweep].
 func (b *Book) Activate(rules string, options ...Option) error {
 	b.t.Helper()
@@ -122,12 +130,22 @@ func (b *Book) activate(rules string, o options, repair bool) (err error) {
 		offset := uint32(len(commands) * protocol.ChunkSize)
 		commands = append(commands, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: offset, Chunk: chunk})
 	}
-	commands = append(commands,
-		machine.Command{Kind: machine.Ready, Module: hash, Voter: 1},
-		machine.Command{
-			Kind: machine.Activate, Module: hash, Replaces: active.Number, Repair: repair, KeepOld: o.keepOld,
-			Probation: o.probation, Rises: machine.UsualRises(o.probation, strings.Join(o.rises, ",")),
-		})
+	if err := b.order(append(commands, machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})...); err != nil {
+		return err
+	}
+	activate := machine.Command{
+		Kind: machine.Activate, Module: hash, Replaces: active.Number, Repair: repair, KeepOld: o.keepOld,
+		Probation: o.probation, Rises: machine.UsualRises(o.probation, strings.Join(o.rises, ",")),
+	}
+	plan, err := b.rehearse(activate)
+	if err == nil && !o.force {
+		err = blocks(plan)
+	}
+	if err != nil {
+		return err
+	}
+	activate.KeepOld = plan.KeepOld
+	commands = []machine.Command{activate}
 	if g := b.machine.Catalog().Migration; repair && g != nil && g.Paused {
 		commands = append(commands, machine.Command{Kind: machine.Resume})
 	}

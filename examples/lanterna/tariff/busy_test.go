@@ -90,7 +90,7 @@ func TestWhatWasGrantedIsPaidWhateverElseTheAccountDoes(t *testing.T) {
 		var talked int64
 		for now := 0; now < 600; now += 10 {
 			if book.Advance(10 * time.Second); now == 300 {
-				book.Upgrade("../" + versions[1])
+				book.Upgrade("../"+versions[1], sdktest.Force()) // Higher prices decline many calls of so poor an account.
 			}
 			for i, v := range visits {
 				if v == nil || v.over {

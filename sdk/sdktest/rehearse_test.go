@@ -1,0 +1,46 @@
+package sdktest
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAnUpgradeThatAPlanWouldBlockIsRefused(t *testing.T) {
+	const jars = "../../cmd/rulebook/testdata/jars/"
+	for rules, code := range map[string]string{"leaky": "total_changed", "broken": "records_stuck", "stingy": "method_broken"} {
+		book := Start(t, jars+"v1")
+		for range 30 {
+			book.Call("fill", `{"first": 1, "last": 20}`).OK(nil)
+		}
+		if err := book.Activate(jars + rules); err == nil || !strings.Contains(err.Error(), code+": ") {
+			t.Errorf("%s got %v, and not %s", rules, err, code)
+		}
+		if err := book.Activate(jars+rules, Force()); err != nil || book.machine.Catalog().Active().Number != 2 {
+			t.Errorf("by force, %s got %v, and version %d is active", rules, err, book.machine.Catalog().Active().Number)
+		}
+	}
+}
+
+func TestARewriteKeepsItsOldRowsUnasked(t *testing.T) {
+	const jars = "../../cmd/rulebook/testdata/jars/"
+	book := Start(t, jars+"v1")
+	book.Call("fill", `{"first": 1, "last": 1}`).OK(nil)
+	if book.Upgrade(jars + "mended"); !book.HasRow("record@1", "1") {
+		t.Error("the old row is gone")
+	}
+}
+
+func TestOnlyARepairFollowsOneThatWasRolledBackOverTimers(t *testing.T) {
+	const dues = "../../cmd/rulebook/testdata/dues/"
+	book := Start(t, dues+"cheap")
+	book.PauseTimers()
+	book.Call("join", `{"first": 1, "last": 1}`).OK(nil)
+	book.Advance(time.Second)
+	book.must(errors.Join(book.Repair(dues+"dear"), book.Rollback()))
+	if err := book.Activate(dues + "dear"); err == nil || !strings.HasPrefix(err.Error(), "repair_needed") {
+		t.Errorf("an upgrade got %v", err)
+	}
+	book.must(book.Repair(dues + "dear"))
+}
