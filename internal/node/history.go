@@ -23,13 +23,36 @@ func (n *Node) SnapshotFile() (io.ReadCloser, error) {
 // ReadLog returns a part of the log, as replica.Replica.ReadLog does. It needs no majority.
 func (n *Node) ReadLog(from uint64, through consensus.Position) (part replica.LogPart, err error) {
 	closed := n.ask(func() { part, err = n.replica.ReadLog(from, through) })
+	if part.Unread != (replica.Unread{}) {
+		part.Batches, err = n.readUnread(part.Unread)
+	}
 	return part, errors.Join(closed, err)
 }
 
 // ReadReleased returns the next batches for an archiver.
 func (n *Node) ReadReleased(after consensus.Position) (part replica.ReleasedLog, err error) {
-	closed := n.ask(func() { part, err = n.replica.ReadReleased(after) })
+	closed := n.ask(func() { part = n.replica.ReadReleased(after) })
+	if part.Unread != (replica.Unread{}) {
+		part.Batches, err = n.readUnread(part.Unread)
+	}
 	return part, errors.Join(closed, err)
+}
+
+// readUnread gives up on a disk that hangs, since its replica still looks alive to the client.
+func (n *Node) readUnread(u replica.Unread) ([]consensus.Batch, error) {
+	var batches []consensus.Batch
+	read := make(chan error, 1)
+	n.events.put(func() {
+		n.replica.ReadUnread(u, func(found []consensus.Batch, err error) { batches = found; read <- err })
+	})
+	select {
+	case err := <-read:
+		return batches, err
+	case <-n.stopped:
+		return nil, errClosed
+	case <-time.After(replica.LongestRead):
+		return nil, replica.ErrReadHangs
+	}
 }
 
 // Rejoin prepares to give up a history that the cluster's contradicts. After restart, Close moves

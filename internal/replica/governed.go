@@ -57,6 +57,8 @@ func (r *voting) condition(v *govern.Vitals, grace int) {
 		v.Ending = "it is being removed"
 	case r.standstill.lasts():
 		v.Unfit = "it orders none of the commands that wait"
+	case r.reads.hang():
+		v.Unfit = "a read of its log hangs"
 	case !r.roster.VotesHere():
 		v.Unfit = "it does not vote"
 	case r.queue.Crowded():

@@ -16,17 +16,13 @@ type LogPart struct {
 	// Kept is the last batch that the cluster's history has kept. It is below Base if that has kept none of the log.
 	Kept    uint64
 	Batches []consensus.Batch
+	Unread  Unread // in place of Batches
 }
 
 // ReadLog returns batches from an index on, up to a position that an earlier call gave as
 // Last. It fails if the log has changed there since. With from at 0 it returns no batches.
 // It changes nothing, even if it meets damage.
 func (r *Replica) ReadLog(from uint64, through consensus.Position) (part LogPart, err error) {
-	defer func() {
-		if failure := asLogFailure(recover()); failure != nil {
-			err = fmt.Errorf("the log of replica %s cannot be read, and was left as it is: %w", r.who.Name, failure)
-		}
-	}()
 	log := r.ordered
 	part = LogPart{Base: log.Base(), Commit: log.Commit(), Last: log.Position(log.Last()), Kept: log.Last()}
 	if h := log.Parted(); h != nil {
@@ -39,6 +35,6 @@ func (r *Replica) ReadLog(from uint64, through consensus.Position) (part LogPart
 	if from <= part.Base || from > through.Index || !log.Holds(through) {
 		return part, fmt.Errorf("the log of replica %s has changed, and no longer runs from batch %d to %d: try again", r.who.Name, from, through.Index)
 	}
-	part.Batches = log.Batches(from, through.Index+1, logPartBytes)
+	part.Batches, part.Unread = r.inMemory(Unread{lo: from, hi: through.Index + 1, maxBytes: logPartBytes, harmless: true})
 	return part, nil
 }

@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/consensus"
@@ -20,6 +22,8 @@ type orderedLog interface {
 	Parted() *consensus.History
 	TakeWrites() []consensus.Write
 	Saved()
+	Cached() uint64
+	Fetched(lo uint64, entries []*raftpb.Entry)
 }
 
 // role is all else in which a voter and an observer differ.

@@ -30,7 +30,7 @@ type Disk interface {
 	Save([]consensus.Write) error
 	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
 	// SetAside gives up a damaged log: the next start has none.
-	SetAside() error
+	SetAside(damage error) error
 	state.Disk
 
 	// Level returns the format level that the disk was marked with when it was opened. RaiseLevel marks it, unless it has that mark.

@@ -171,7 +171,7 @@ func TestCrashWhileSettingAsideStillEndsBlank(t *testing.T) {
 		c, fs := newCrasher(seed)
 		d := openTiny(t, c.mem)
 		appendTo(t, d, model{}, 50, 2000)
-		check(t, d.SetAside())
+		check(t, d.SetAside(ErrDamaged))
 		if err := d.Save([]consensus.Write{{Proven: true}}); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("a save after SetAside returned %v", err)
 		}

@@ -175,7 +175,7 @@ func TestWhatIsSetAsideIsBounded(t *testing.T) {
 		d := openTiny(t, fs)
 		appendTo(t, d, model{}, 1, 100)
 		s, _ := writeState(t, d, round+1, 100)
-		check(t, errors.Join(d.DiscardSnapshot(s), d.SetAside(), d.Close()))
+		check(t, errors.Join(d.DiscardSnapshot(s), d.SetAside(ErrDamaged), d.Close()))
 	}
 	kinds, err := fs.List(testDir + "/aside")
 	if snapshots := files(t, fs, testDir+"/aside/snapshots"); err != nil || len(kinds) != 2 || len(snapshots) != 1 {

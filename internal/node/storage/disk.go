@@ -242,8 +242,8 @@ func (d *Disk) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 }
 
 // SetAside gives up a log that was found damaged while running. Every later Save
-// fails, and the next Open starts blank.
-func (d *Disk) SetAside() error { return d.log.condemn() }
+// fails with that damage, and the next Open starts blank.
+func (d *Disk) SetAside(damage error) error { return d.log.condemn(damage) }
 
 // Close releases the disk, and ends any snapshot being written or transferred.
 func (d *Disk) Close() error {

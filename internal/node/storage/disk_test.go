@@ -47,7 +47,7 @@ func TestOnlyItsOwnerOpensADisk(t *testing.T) {
 	check(t, errors.Join(d.Close(), d.Close()))
 	_, readErr := d.Entries(4, 5, 0)
 	_, writeErr := d.WriteSnapshot(t.Context(), meta, bytes.NewReader(data))
-	for _, err := range []error{d.Save(nil), d.SetAside(), readErr, writeErr} {
+	for _, err := range []error{d.Save(nil), d.SetAside(ErrDamaged), readErr, writeErr} {
 		if err != ErrClosed {
 			t.Fatalf("a closed disk returned %v", err)
 		}

@@ -52,14 +52,14 @@ func (l *batchLog) lowerFloor(found []uint64) error {
 }
 
 // condemn removes the floor, which needs no space on a full disk.
-func (l *batchLog) condemn() error {
+func (l *batchLog) condemn(damage error) error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
 	if l.closed {
 		return ErrClosed
 	}
 	l.raising.Wait()
-	l.fuse.blow(damaged("the log was set aside"))
+	l.fuse.blow(damage)
 	found, err := floors(l.dir)
 	if err != nil {
 		return err

@@ -14,7 +14,10 @@ func (s *story) archive(h *host, _ line) {
 		s.archived = r.ReportArchive(replica.ArchiveReport{}).Snapshot.Position
 	}
 	for {
-		log := must(r.ReadReleased(s.archived))
+		log := r.ReadReleased(s.archived)
+		if log.Unread != (replica.Unread{}) {
+			log.Batches = must(s.readUnread(h, log.Unread))
+		}
 		if n := len(log.Batches); n > 0 {
 			s.archived = log.Batches[n-1].Position
 			continue

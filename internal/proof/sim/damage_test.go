@@ -2,7 +2,9 @@ package sim
 
 import (
 	"slices"
+	"time"
 
+	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -41,7 +43,22 @@ func (s *story) resolve(h *host, l line) {
 func (s *story) readLog(h *host, l line) {
 	whole, err := h.boot.replica.ReadLog(0, consensus.Position{})
 	if err == nil {
-		_, err = h.boot.replica.ReadLog(whole.Base+1, whole.Last)
+		whole, err = h.boot.replica.ReadLog(whole.Base+1, whole.Last)
+	}
+	if whole.Unread != (replica.Unread{}) {
+		_, err = s.readUnread(h, whole.Unread)
 	}
 	s.checkRefusal(err, l)
+}
+
+// readUnread waits for a host's disk, as a node does.
+func (s *story) readUnread(h *host, u replica.Unread) (batches []consensus.Batch, err error) {
+	done := false
+	h.boot.replica.ReadUnread(u, func(found []consensus.Batch, failure error) { batches, err, done = found, failure, true })
+	for end := s.now + replica.LongestRead; !done; s.runFor(time.Millisecond) {
+		if s.now >= end {
+			return nil, replica.ErrReadHangs
+		}
+	}
+	return batches, err
 }

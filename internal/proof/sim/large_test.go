@@ -91,7 +91,7 @@ func TestAnArchiverThatIsBehindGetsLargerParts(t *testing.T) {
 				s.runFor(20 * time.Millisecond)
 			}
 			bytes := 0
-			for _, b := range must(r.ReadReleased(after)).Batches {
+			for _, b := range r.ReadReleased(after).Batches {
 				bytes += len(b.Data)
 			}
 			if bytes < c.least || bytes > c.most {
@@ -116,7 +116,7 @@ func TestTheLogGrowsForALaggardOnlyWhereTheDiskHasRoom(t *testing.T) {
 		s.trickle(line{hosts: s.machines[1:2], words: []string{"for", "15s"}})
 		s.runFor(15 * time.Second)
 		lives := func(h *host) float64 {
-			part := must(h.boot.replica.ReadReleased(consensus.Position{}))
+			part := h.boot.replica.ReadReleased(consensus.Position{})
 			return float64(part.Released-part.Base) / float64(part.Released) * 15 / 2
 		}
 		if lives(roomy) < 2.5 || lives(cramped) > 2 {

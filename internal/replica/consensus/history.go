@@ -387,7 +387,7 @@ func (n *Node) startOver(term uint64) {
 	n.cfg.Log.Warn("giving up an override that came to nothing, since a majority serves without it")
 	n.noteGivingUp()
 	cfg, snapshot := n.cfg, n.snapshot
-	cfg.Boot = cfg.Rand.Uint64() | 1
+	cfg.Boot, cfg.ReadLog = cfg.Rand.Uint64()|1, n.log.cached
 	cfg.Saved = Saved{
 		HardState: HardState{Term: term, Commit: n.hard.Commit}, Blank: cfg.Saved.Blank && n.Standing() != Proven, Doubt: n.Doubt(),
 		History: n.history.withNotes(n.notes), Rolls: n.rolls.pack(), Base: n.log.base, Terms: n.log.terms, Last: n.log.last, LeftWitness: n.LeftWitness(),

@@ -11,6 +11,7 @@ import (
 
 // log is the log as the library sees it. It changes as soon as the library
 // does, ahead of the disk, so every entry that is not yet saved is in tail.
+// So is every one that the library has yet to call committed. For the rest, see older.go.
 type log struct {
 	cfg   Config
 	base  Position
@@ -19,10 +20,24 @@ type log struct {
 
 	tail      []*raftpb.Entry // ends at last
 	tailBytes int
+	stretches []*stretch
 }
 
 func newLog(cfg Config) *log {
 	return &log{cfg: cfg, base: cfg.Saved.Base, last: cfg.Saved.Last, terms: slices.Clone(cfg.Saved.Terms)}
+}
+
+// loadEnd makes a tail of the entries that are not known to be final.
+func (l *log) loadEnd() {
+	var end []*raftpb.Entry
+	for next := max(l.cfg.Saved.Commit, l.base.Index) + 1; next <= l.last; {
+		entries := l.cfg.ReadLog(next, l.last+1, StretchBytes)
+		if len(entries) == 0 {
+			return
+		}
+		end, next = append(end, entries...), next+uint64(len(entries))
+	}
+	l.tail, l.tailBytes = end, sizeOf(end...)
 }
 
 // tailStart is the index of the first entry in memory.
@@ -103,6 +118,11 @@ func (l *log) batches(lo, hi, maxBytes uint64) []Batch {
 	if err != nil {
 		panic(err) // the caller asked for what Base and Last rule out
 	}
+	return BatchesOf(entries)
+}
+
+// BatchesOf returns the batches in some entries.
+func BatchesOf(entries []*raftpb.Entry) []Batch {
 	batches := make([]Batch, len(entries))
 	for i, e := range entries {
 		batches[i] = Batch{Position{e.GetTerm(), e.GetIndex()}, e.GetData()}
@@ -142,6 +162,7 @@ func (l *log) Term(index uint64) (uint64, error) {
 	return l.terms[l.termAt(index)].Term, nil
 }
 
+// Entries may return none from before the tail. The library asks for those only to send them, and then sends what it gets.
 func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	start := l.tailStart()
 	switch {
@@ -150,16 +171,24 @@ func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	case hi > l.last+1:
 		return nil, raft.ErrUnavailable
 	case lo < start:
-		return l.cfg.ReadLog(lo, min(hi, start), maxBytes), nil
+		return l.older(lo, hi, maxBytes), nil
 	}
-	entries := l.tail[lo-start : hi-start]
+	return l.cached(lo, hi, maxBytes), nil
+}
+
+func (l *log) cached(lo, hi, maxBytes uint64) []*raftpb.Entry {
+	return limited(l.tail[lo-l.tailStart():hi-l.tailStart()], maxBytes)
+}
+
+// limited returns as many as fit in maxBytes, and at least one.
+func limited(entries []*raftpb.Entry, maxBytes uint64) []*raftpb.Entry {
 	n, bytes := 0, uint64(0)
 	for ; n < len(entries); n++ {
 		if bytes += uint64(len(entries[n].GetData())); bytes > maxBytes && n > 0 {
 			break
 		}
 	}
-	return entries[:n:n], nil
+	return entries[:n:n]
 }
 
 // quietLogger drops the library's commentary, and keeps its panics.

@@ -18,6 +18,7 @@ const (
 	MachineLane
 	SnapshotLane
 	CompileLane
+	ReadLane
 	Lanes
 )
 

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// withLogsOnDisk runs three voters that keep all of their logs, and none of that in memory.
+func withLogsOnDisk(t *testing.T, script func(s *story)) {
+	t.Parallel()
+	s := &story{world: newWorld(rules(t), rand.New(rand.NewPCG(1, 0)), 3, tracer())}
+	s.weather, s.censor = fairWeather, s.passes
+	if err := s.play(replica.Sizes{LogKept: 1 << 30, LogMost: 1 << 30, SnapshotEvery: year, Shortcut: year}, func() {
+		s.call("open", args{Amount: accounts}, func() {})
+		s.settle("at the start")
+		script(s)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestALeaderWhoseReadsHangGoesOnVotingAndHandsOver(t *testing.T) {
+	withLogsOnDisk(t, func(s *story) {
+		s.do("stop r3")
+		s.do("pay 50")
+		s.machines[1].readsHang = true
+		s.do("start r3")
+		s.do(`until r1 says within 3s "a read of its log hangs"`)
+		s.do(`until r3 says within 5s "serving"`)
+		s.do("wait 10s")
+		s.do("stop r3")
+		s.do("send via r1")
+		s.do("outcome answered")
+	})
+}
+
+func TestAnObserverLeavesAParentWhoseReadsHang(t *testing.T) {
+	withLogsOnDisk(t, func(s *story) {
+		s.addObservers(2, "A")
+		s.settleObservers()
+		o := s.observers[1]
+		parent := s.byName[o.boot.replica.Status().FedBy[0]]
+		o.stop()
+		s.do("pay 50")
+		parent.readsHang = true
+		o.start()
+		if !s.runUntil(10*time.Second, func() bool { return o.boot.replica.Status().State == status.Serving }) {
+			t.Errorf("the observer says: %s", o.boot.replica.Status().Reason)
+		}
+		s.do("until " + parent.who.Name + ` says within 0s "a read of its log hangs"`)
+	})
+}
+
+func TestReadersDoNotPileUpBehindAReadThatHangs(t *testing.T) {
+	withLogsOnDisk(t, func(s *story) {
+		s.do("pay 10")
+		h := s.machines[2]
+		h.readsHang = true
+		whole := must(h.boot.replica.ReadLog(0, consensus.Position{}))
+		unread := must(h.boot.replica.ReadLog(whole.Base+1, whole.Last)).Unread
+		for _, within := range []time.Duration{replica.LongestRead + time.Second, 0} {
+			began := s.now
+			if _, err := s.readUnread(h, unread); !errors.Is(err, replica.ErrReadHangs) || s.now-began > within {
+				t.Errorf("after %v, the reader got %v", s.now-began, err)
+			}
+			s.runFor(time.Second)
+		}
+		s.do("send via r2")
+		s.do("outcome answered")
+	})
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/loop"
+)
+
+// This file reads the log from the disk, on a lane, so that a read which hangs holds up only those who need it.
+
+// hungRead is how long a read may take before the replica leaves it to others to lead, and to feed observers.
+const hungRead = 2 * time.Second
+
+// reads times those that are on the lane.
+type reads struct {
+	first   syncs
+	waiting int
+}
+
+func (s *reads) begin() {
+	if s.waiting++; s.waiting == 1 {
+		s.first.begin()
+	}
+}
+
+func (s *reads) end() {
+	s.first.end()
+	if s.waiting--; s.waiting > 0 {
+		s.first.begin()
+	}
+}
+
+func (s *reads) hang() bool { return s.first.exceeds(hungRead) }
+
+// Unread is a part of the log that is only on the disk. Its zero value is no part.
+type Unread struct {
+	lo, hi, maxBytes uint64
+	harmless         bool // a failure to read it must change nothing
+}
+
+// read passes entries to done, on the loop. An error halts the replica, unless they have been trimmed meanwhile.
+func (r *Replica) read(u Unread, done func([]*raftpb.Entry, error)) {
+	r.reads.begin()
+	r.loop.Do(loop.ReadLane, func() func() {
+		entries, err := r.Disk.Entries(u.lo, u.hi, u.maxBytes)
+		if !u.harmless {
+			err = r.setAsideIfDamaged(err)
+		}
+		return func() {
+			r.reads.end()
+			trimmed := u.lo <= r.ordered.Base() && !errors.Is(err, consensus.ErrDamaged)
+			if err != nil && !u.harmless && !trimmed {
+				r.failLog(err)
+			}
+			done(entries, err)
+		}
+	})
+}
+
+// fetch is consensus.Config.Fetch.
+func (r *Replica) fetch(lo, hi uint64) {
+	r.read(Unread{lo: lo, hi: hi, maxBytes: consensus.StretchBytes}, func(entries []*raftpb.Entry, _ error) {
+		if !r.broken {
+			r.ordered.Fetched(lo, entries)
+		}
+	})
+}
+
+// inMemory returns a part of the log, or else leaves it unread.
+func (r *Replica) inMemory(u Unread) ([]consensus.Batch, Unread) {
+	if u.lo < r.ordered.Cached() {
+		return nil, u
+	}
+	return r.ordered.Batches(u.lo, u.hi, u.maxBytes), Unread{}
+}
+
+// LongestRead is how long a client should wait for ReadUnread.
+const LongestRead = 10 * time.Second
+
+// ErrReadHangs says that LongestRead has passed.
+var ErrReadHangs = fmt.Errorf("a read of the replica's log has taken over %v: check its disk, or try another replica", LongestRead)
+
+// ReadUnread passes done the batches that ReadLog or ReadReleased left on the disk. If that hangs, done may never run.
+func (r *Replica) ReadUnread(u Unread, done func([]consensus.Batch, error)) {
+	if r.reads.first.running() >= LongestRead { // or their retries would pile up behind it
+		done(nil, ErrReadHangs)
+		return
+	}
+	r.read(u, func(entries []*raftpb.Entry, err error) {
+		switch {
+		case err == nil:
+		case u.lo <= r.ordered.Base():
+			err = fmt.Errorf("the log of replica %s has changed, and no longer holds batch %d: try again", r.who.Name, u.lo)
+		case u.harmless:
+			err = fmt.Errorf("the log of replica %s cannot be read, and was left as it is: %w", r.who.Name, err)
+		default:
+			err = errors.New("its log cannot be read")
+		}
+		done(consensus.BatchesOf(entries), err)
+	})
+}
