@@ -110,7 +110,7 @@ func (m *model) next(a account) (first turn, found bool) {
 	}
 	for id, t := range a.timers {
 		place := max(m.owner(t.due), t.setIn, t.failedIn+1)
-		for place <= active && !(m.Versions[place-1].has(id) && m.Versions[cmp.Or(m.codeFor(place, id, t.due), place)-1].has(id)) {
+		for place <= active && !(m.Versions[place-1].has(id) && m.Versions[cmp.Or(m.codeFor(place, id, t.due), m.lastRepair(place))-1].has(id)) {
 			place++
 		}
 		if t.due != 0 && place <= active {
