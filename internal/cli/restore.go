@@ -53,6 +53,11 @@ func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
+	for _, role := range []string{string(cluster.Operator), string(cluster.Caller)} {
+		if own, err := cluster.LoadCredentials(filepath.Join(c.Dir, role)); err == nil && own.Member.Name != role {
+			out.say("The name %s is revoked, so that folder has the name %s. Only names that are alike up to a + share their idempotency keys and files of calls.", role, own.Member.Name)
+		}
+	}
 	return out.result(report, func(w io.Writer) {
 		fmt.Fprintf(w, "Restored the state at %s.\n", pointText(report.Restored))
 		showFounded(w, c.Dir, report.File)

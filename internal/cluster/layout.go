@@ -64,37 +64,6 @@ func Init(dir string, f File) error {
 	return f.Save(filepath.Join(dir, FileName))
 }
 
-// AvoidRevoked follows Init for a cluster whose state comes from a backup, with the names that were revoked
-// in it. If operator or caller is one, that folder gets the first free name of the form operator-2.
-func AvoidRevoked(dir string, f File, revoked func(name string) bool) error {
-	if !exists(dir, AuthorityFolder) {
-		return nil // a development cluster has no credentials
-	}
-	for _, r := range f.Replicas {
-		if revoked(r.Name) {
-			return fmt.Errorf("the name %s was revoked before the backup was taken: give the replica another", r.Name)
-		}
-	}
-	authority, err := LoadAuthority(filepath.Join(dir, AuthorityFolder))
-	if err != nil {
-		return err
-	}
-	for _, role := range []Role{Operator, Caller} {
-		name := string(role)
-		for n := 2; revoked(name); n++ {
-			name = fmt.Sprint(role, "-", n)
-		}
-		c, err := authority.Issue(f, name, role)
-		if err != nil {
-			return err
-		}
-		if err := c.Save(filepath.Join(dir, string(role))); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // ListFrontDoor adds an observer to the copies of the cluster file in dir that
 // clients use, so that they send commands to it too.
 func ListFrontDoor(dir string, observer Replica) error {

@@ -97,6 +97,14 @@ func (u *upgrades) stemOf(by []byte) []byte {
 	return by
 }
 
+// HasReceipts reports whether any receipt or sequence is kept for a name, or for its successors.
+func (m *Machine) HasReceipts(stem string) bool {
+	var id ID
+	owner := ownerOf([]byte(stem), m.seed)
+	copy(id[:], owner[:])
+	return m.receipts.Share(id)+m.receipts.ShortShare(id) > 0
+}
+
 // identify gives a draft that has an id its private id and its fingerprint, as if the stem of its sender's name had sent it.
 func (w *worker) identify(d *draft) {
 	stem := w.upgrades.stemOf(d.by)
