@@ -2,7 +2,10 @@ package replica
 
 import (
 	"crypto/sha256"
+	"strings"
+	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 )
 
@@ -74,6 +77,7 @@ func (cs *Copies) Kept(index uint64, time int64, encoded []byte) {
 // or may have been refused here and have run as a later copy.
 func (cs *Copies) Lost(l *LostCommand, encoded []byte) bool {
 	cs.time = max(cs.time, l.Time.UnixNano())
+	l.Time = time.Unix(0, cs.time).UTC() // Logged time never goes back, though a batch's stamp may.
 	c, named := parseNamed(encoded)
 	if !named {
 		return true
@@ -163,8 +167,10 @@ func (cs *Copies) of(c machine.Command) *earlier {
 	return cs.earlier[key]
 }
 
+// parseNamed gives a successor's command as if the stem of its name had sent it.
 func parseNamed(encoded []byte) (c machine.Command, named bool) {
 	err := c.Parse(encoded)
+	c.By, _, _ = strings.Cut(c.By, string(protocol.SuccessorMark))
 	return c, err == nil && c.ID != machine.ID{}
 }
 

@@ -12,7 +12,10 @@ import (
 func termsOf(c *machine.Command, rules *schema.Description) map[string]any {
 	switch c.Kind {
 	case machine.Activate:
-		terms := map[string]any{"module": c.Module.String(), "replaces": c.Replaces, "repair": c.Repair, "keep_old": c.KeepOld}
+		terms := map[string]any{"module": c.Module.String(), "replaces": c.Replaces, "repair": c.Repair, "keep_old": c.KeepOld, "probation": c.Probation}
+		if c.Rises.Expected != "" {
+			terms["expect_rise"] = c.Rises.Expected
+		}
 		if c.At != 0 {
 			terms["at"] = time.Unix(0, c.At).UTC()
 		}

@@ -29,12 +29,14 @@ func TestALostDecisionSaysHowToRepeatIt(t *testing.T) {
 		`{"at":"1970-01-02T00:00:00Z","keep_old":true,"module":"ab00`: {
 			Kind: machine.Activate, Module: protocol.Hash{0xab}, Replaces: 1, KeepOld: true, At: int64(24 * time.Hour),
 		},
-		`{"replaces":3}`:           {Kind: machine.Rollback, Replaces: 3},
-		`{"name":"record@1"}`:      {Kind: machine.DropTable, Name: "record@1"},
-		`"records":1024`:           {Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1024}},
-		`{"calls":["shop:topup"]}`: {Kind: machine.SetRelays, Relays: []string{"shop:topup"}},
-		`{"level":5}`:              {Kind: machine.RaiseLevel, Level: 5},
-		`{"patience":"30m0s"}`:     {Kind: machine.SetPatience, Patience: voters.Patience(30 * time.Minute)},
+		`"probation":{"window":50,"allowed":5}`: {Kind: machine.Activate, Probation: protocol.Terms{Window: 50, Allowed: 5}},
+		`"expect_rise":"topup"`:                 {Kind: machine.Activate, Probation: protocol.UsualTerms, Rises: machine.UsualRises(protocol.UsualTerms, "topup")},
+		`{"replaces":3}`:                        {Kind: machine.Rollback, Replaces: 3},
+		`{"name":"record@1"}`:                   {Kind: machine.DropTable, Name: "record@1"},
+		`"records":1024`:                        {Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1024}},
+		`{"calls":["shop:topup"]}`:              {Kind: machine.SetRelays, Relays: []string{"shop:topup"}},
+		`{"level":5}`:                           {Kind: machine.RaiseLevel, Level: 5},
+		`{"patience":"30m0s"}`:                  {Kind: machine.SetPatience, Patience: voters.Patience(30 * time.Minute)},
 	} {
 		var lost LostCommand
 		if !lost.Describe(catalog, c.Append(nil), nil) || !strings.Contains(string(lost.Args), want) {
