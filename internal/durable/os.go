@@ -19,6 +19,8 @@ func Append(path string) (*os.File, error) {
 	}
 	if path, err = filepath.EvalSymlinks(path); err == nil {
 		err = errors.Join(Sync(file), OS.SyncFolder(filepath.Dir(path)))
+	} else if errors.Is(err, fs.ErrNotExist) { // It is in no folder, as /dev/stdout may be.
+		err = nil
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

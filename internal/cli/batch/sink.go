@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/rulebook/internal/durable"
 )
 
@@ -32,10 +34,20 @@ func (f *File) OpenSink(path string) (*Sink, error) {
 		return nil, err
 	}
 	kept, err := f.Resume(file)
-	if err != nil {
+	if err = errors.Join(err, share(file, os.Stdout), share(file, os.Stderr)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &Sink{Kept: kept, file: file, buffer: bufio.NewWriter(file)}, nil
+}
+
+// share has a stream append, if it leads to the file of answers. It would otherwise write over them.
+func share(answers, stream *os.File) error {
+	own, _ := answers.Stat()
+	if other, _ := stream.Stat(); !os.SameFile(own, other) {
+		return nil
+	}
+	_, err := unix.FcntlInt(stream.Fd(), unix.F_SETFL, unix.O_APPEND)
+	return err
 }
 
 // Add writes the answer to the call on a line.
