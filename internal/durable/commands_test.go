@@ -3,6 +3,7 @@ package durable_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -89,7 +90,8 @@ func rulebook(t *testing.T, args ...string) {
 }
 
 func TestAPowerCutAfterACommandTakesNoneOfItsFiles(t *testing.T) {
-	operator := filepath.Join(servertest.Start(t, true, "a").Dir, "operator")
+	cluster := servertest.Start(t, true, "a")
+	operator := filepath.Join(cluster.Dir, "operator")
 	t.Chdir(t.TempDir())
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -119,6 +121,35 @@ func TestAPowerCutAfterACommandTakesNoneOfItsFiles(t *testing.T) {
 		rulebook(t, c.args...)
 		synced.wantKept(t, c.writes)
 	}
+
+	t.Run("salvage", func(t *testing.T) {
+		rulebook(t, "salvage", "rescued.backup", "--from=a1", as)
+		synced.wantKept(t, "rescued.backup", "rescued.backup.feed")
+	})
+
+	t.Run("revoke and voters add", func(t *testing.T) {
+		for _, name := range []string{"operator", "caller", "authority"} {
+			must(t, os.CopyFS(filepath.Join("own", name), os.DirFS(filepath.Join(cluster.Dir, name))))
+		}
+		file, err := os.ReadFile(filepath.Join(cluster.Dir, "cluster.json"))
+		must(t, errors.Join(err, os.WriteFile("own/cluster.json", file, 0o600), durable.OS.Adopt("own")))
+		before, _ := os.ReadDir("own/operator")
+		rulebook(t, "revoke", "shop", "--force", "--credentials=own/operator")
+		if after, _ := os.ReadDir("own/operator"); len(after) == len(before) {
+			t.Error("the revocation was not noted")
+		}
+		synced.wantKept(t, "own")
+
+		// The newcomer never starts, so the command waits until that is removed.
+		var adding sync.WaitGroup
+		adding.Go(func() {
+			cli.Main([]string{"voters", "add", fmt.Sprintf("a2@a=%s:%d", taken.Addr(), alsoTaken.Addr().(*net.TCPAddr).Port), "--dir=own", "--yes", "--credentials=own/operator"})
+		})
+		servertest.Eventually(t, "the newcomer has a folder", func() bool { return inode("own/a2/key.pem") != 0 })
+		rulebook(t, "voters", "remove", "a2", "--yes", as)
+		adding.Wait()
+		synced.wantKept(t, "own")
+	})
 
 	t.Run("serve on a copy", func(t *testing.T) {
 		must(t, os.CopyFS("srv/a1", os.DirFS("restored/a1")))

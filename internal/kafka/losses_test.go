@@ -270,6 +270,12 @@ func TestAConsumerGoesBackForWritesThatWerePutBelowItsOffset(t *testing.T) {
 	must(t, b.client().ProduceSync(t.Context(), repeats...).FirstErr())
 	read(6)
 	b.setBackWrites(3)
+	must(t, b.runThrough(6)) // which ends just at its offset, so it learns nothing until the partition's next record
+	read(6)
+	must(t, b.runThrough(7))
+	if read(7); len(taken) != 7 {
+		t.Errorf("one record later, it has taken only %v", taken)
+	}
 	must(t, b.runThrough(9))
 	if read(9); len(taken) != 9 {
 		t.Errorf("it took only %v", taken)
