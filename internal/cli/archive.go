@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/archive/store"
+	"example.com/rulebook/internal/logs"
 	"example.com/rulebook/internal/release"
 )
 
@@ -57,6 +58,7 @@ func (c *archiveCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
+	logs.OutlastHangUps(out.logger())
 	config, err := c.awaitCluster(ctx, out)
 	if ctx.Err() != nil {
 		return nil

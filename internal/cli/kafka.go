@@ -17,6 +17,7 @@ import (
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/kafka"
+	"example.com/rulebook/internal/logs"
 	"example.com/rulebook/internal/text"
 )
 
@@ -71,6 +72,7 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 	}
 	defer reader.Close()
 	log := out.logger()
+	logs.OutlastHangUps(log)
 	meter := startLagMeter(c.Stats, out.stderr())
 	defer meter.stop()
 	exporter := kafka.Exporter{

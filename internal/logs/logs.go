@@ -37,6 +37,17 @@ func ToStderr(json bool) *Log {
 	return newLog(os.Stderr, json)
 }
 
+// OutlastHangUps has SIGHUP add a line to a log, and not end the process. The kernel sends it to a paused one whose shell has ended.
+func OutlastHangUps(log *slog.Logger) {
+	hangUps := make(chan os.Signal, 1)
+	signal.Notify(hangUps, syscall.SIGHUP)
+	go func() {
+		for range hangUps {
+			log.Warn("going on after SIGHUP: to stop this process, send it SIGTERM", "pid", os.Getpid())
+		}
+	}()
+}
+
 func newLog(to io.Writer, json bool) *Log {
 	l := &Log{to: to}
 	if json {

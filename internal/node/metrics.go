@@ -85,6 +85,8 @@ var (
 	infoMetric       = prometheus.NewDesc("rulebook_info", "Always 1.", []string{"replica", "site", "binary"}, nil)
 	peerMetric       = prometheus.NewDesc("rulebook_peer_reachable", "1 if packets pass both ways between this voter and another.", []string{"peer"}, nil)
 	archiveMetric    = prometheus.NewDesc("rulebook_archive_lag_seconds", "How long ago every archive last held all answered commands, or 0 if there is none.", nil, nil)
+	behindMetric     = prometheus.NewDesc("rulebook_archive_behind_seconds", "How long ago an archive last held all answered commands.", []string{"archive"}, nil)
+	troubleMetric    = prometheus.NewDesc("rulebook_archive_in_trouble", "1 while an archiver reports a failure or a flaw, so that its latest commands may not be restorable.", []string{"archive"}, nil)
 	quotaUsedMetric  = prometheus.NewDesc("rulebook_quota_used_bytes", "What the state holds against a quota.", []string{"quota"}, nil)
 	quotaLimitMetric = prometheus.NewDesc("rulebook_quota_limit_bytes", "What a quota allows.", []string{"quota"}, nil)
 )
@@ -149,7 +151,7 @@ func (m *metrics) noteSnapshot(err error, done, failed string) {
 func (n *Node) Metrics() prometheus.Gatherer { return n.metrics.registry }
 
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range append(m.descs, infoMetric, peerMetric, archiveMetric, quotaUsedMetric, quotaLimitMetric) {
+	for _, d := range append(m.descs, infoMetric, peerMetric, archiveMetric, behindMetric, troubleMetric, quotaUsedMetric, quotaLimitMetric) {
 		out <- d
 	}
 	for _, d := range entryMetrics {
@@ -169,6 +171,12 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	collectEntries(out, &s.Entries)
 	out <- prometheus.MustNewConstMetric(archiveMetric, gauge, s.ArchiveLag())
+	for name, seconds := range s.ArchiveLags() {
+		out <- prometheus.MustNewConstMetric(behindMetric, gauge, seconds, name)
+	}
+	for _, a := range s.Archives {
+		out <- prometheus.MustNewConstMetric(troubleMetric, gauge, float64(flag(a.Trouble != "")), a.Name)
+	}
 	if s.Role == status.Observer {
 		return
 	}

@@ -16,4 +16,4 @@ Both commands could be exported each time. Each archiver took one backup, and th
 But while the store took no segment, the archiver pinged about once a second, which is more than the cost above. That ended when the store returned.
 After an answered ping, it now sends another only once the saved log has changed (`TestAnArchiverWhoseStoreIsDownStopsPinging`, which fails without that).
 At first it sent no other at all, which [could leave it waiting](one-ping-leaves-the-keeper-waiting.md).
-In one run on a crowded machine the archiver ended, or stood still, after a pause, and logged nothing. The cause was not found, and 16 repeats did not show it.
+In one run on a crowded machine the archiver ended, or stood still, after a pause, and logged nothing. That was [probably SIGHUP](paused-archiver-ends-without-a-word.md).

@@ -68,10 +68,10 @@ func start(ts *testscript.TestScript, _ bool, args []string) {
 	running(ts)[args[0]] = cmd
 }
 
-var signals = map[string]syscall.Signal{"INT": syscall.SIGINT, "TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL}
+var signals = map[string]syscall.Signal{"HUP": syscall.SIGHUP, "INT": syscall.SIGINT, "TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL}
 
 // signal SIGNAL NAMES... ends programs. Unless they were killed, they must exit with 0.
-// KILL stands for a power cut, and so a replica's witness goes too.
+// KILL stands for a power cut, and so a replica's witness goes too. They are to outlast HUP.
 func signal(ts *testscript.TestScript, _ bool, args []string) {
 	for _, name := range args[1:] {
 		if args[0] == "KILL" {
@@ -79,7 +79,9 @@ func signal(ts *testscript.TestScript, _ bool, args []string) {
 		}
 		ts.Check(running(ts)[name].Process.Signal(signals[args[0]]))
 	}
-	finish(ts, args[0] == "KILL", args[1:])
+	if args[0] != "HUP" {
+		finish(ts, args[0] == "KILL", args[1:])
+	}
 }
 
 // forgetWitness deletes what a process has open in the machine's memory.
