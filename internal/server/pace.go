@@ -49,14 +49,17 @@ func costOf(path string) time.Duration {
 }
 
 // pace is the purses of one name. A nil purse has no limit.
-type pace struct{ serving, reading, tolls *purse }
+type pace struct {
+	serving, reading, tolls *purse
+	slice                   *timeSlice
+}
 
 // paceOf sets no limit for voters and operators, who can do worse.
 func (s *Server) paceOf(m cluster.Member) pace {
 	if m.Role == cluster.Voter || m.Role == cluster.Operator {
 		return pace{}
 	}
-	p, _ := s.paces.LoadOrStore(m.Name, pace{&purse{now: time.Now}, &purse{now: time.Now}, &purse{now: time.Now, overdraft: overdraft}})
+	p, _ := s.paces.LoadOrStore(m.Name, pace{&purse{now: time.Now}, &purse{now: time.Now}, &purse{now: time.Now, overdraft: overdraft}, new(timeSlice)})
 	return p.(pace)
 }
 

@@ -76,6 +76,10 @@ func (t *tolled) Read(b []byte) (int, error) {
 	}
 	n, err := t.Conn.Read(b)
 	t.add(time.Duration(n) * byteToll)
+	if slice := t.of.pace.slice; !slice.use(n) {
+		defer t.reading.fallBehind(t.of, time.Now())
+		slice.await(n)
+	}
 	return n, err
 }
 

@@ -26,7 +26,7 @@ The 29 s of `joining` that was once seen after hang-ups did not recur, with the 
 
 **What failed.** Forgiving every debt beyond a second let hang-ups through, since they pay afterwards. Charging a debtor 50 ms for each new connection stopped them. But by our reckoning, sound clients that dialled again would then have kept their name in debt for ever, so a connection that is turned away costs nothing.
 
-**Still open.** With 600 connections full of sound calls, that one core left the other name waiting for seconds, and at times said `joining`. Bare handshakes from 600 left it waiting for 0.7 s.
+**What was left.** [Hundreds of connections full of sound calls](many-connections-starve-a-replica.md). Bare handshakes from 600 left the other name waiting for 0.7 s.
 
 **Test.** `TestAFloodThatRunsNoCallIsCutOff` and `TestHangingUpGainsACallerNoPlaces`.
 
