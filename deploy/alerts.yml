@@ -4,7 +4,7 @@ groups:
   - name: rulebook
     rules:
       - alert: RulebookNotServing
-        # An observer cannot tell that the voters' disks hang. Only voters have peers.
+        # An observer of release 1.3.0 cannot tell that the voters' disks hang. Only voters have peers.
         expr: absent(rulebook_serving == 1) or max(rulebook_serving and on (instance) rulebook_peer_reachable) == 0
         for: 30s
         labels: {severity: page}

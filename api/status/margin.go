@@ -33,13 +33,11 @@ type Margin struct {
 func (s *Status) DiskHangs() bool { return s.Margin != nil && slices.Contains(s.Margin.Hung, s.Name) }
 
 // Answers reports whether this replica serves, and the disks that its answers need do not hang.
-func (s *Status) Answers() bool {
-	return s.State == Serving && (s.Margin == nil || !s.Margin.HungMajority)
-}
+func (s *Status) Answers() bool { return s.State == Serving && len(s.StalledBy) == 0 }
 
-// Stall says why no call is answered, given HungMajority.
-func (m *Margin) Stall() string {
-	return "no call is answered, since the disks of " + strings.Join(m.Hung, ", ") + " hang. Mend them, or bring back the missing voters"
+// Stall says why no call is answered, given StalledBy.
+func (s *Status) Stall() string {
+	return "no call is answered, since the disks of " + strings.Join(s.StalledBy, ", ") + " hang. Mend them, or bring back the missing voters"
 }
 
 // Counted is what is known of a member that counts.

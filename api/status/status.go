@@ -63,6 +63,8 @@ type Status struct {
 
 	// Margin is missing unless this is a voter that serves.
 	Margin *Margin `json:"margin,omitempty"`
+	// StalledBy names the voters whose disks hang, while no majority is left without them. An observer has it from its parent.
+	StalledBy []string `json:"stalled_by,omitempty"`
 	// Excused are voters that the others do without. They count again once they have returned and been readmitted.
 	Excused []string `json:"excused,omitempty"`
 	// Patience is how long a voter may be silent before the leader excuses it.

@@ -50,13 +50,16 @@ func (r roster) serving() roster {
 	return r.where(func(m member) bool { return m.is(status.Serving) })
 }
 
-// stall is nil unless voters serve, and each of them says that the disks which a majority needs hang.
+// stall is nil unless voters serve, and each of them says that the disks which a majority needs hang. Failing any voter, it goes by the others.
 func (r roster) stall() error {
 	serving := r.voters().serving()
+	if len(serving) == 0 {
+		serving = r.serving()
+	}
 	if len(serving) == 0 || slices.ContainsFunc(serving, func(m member) bool { return m.Status.Answers() }) {
 		return nil
 	}
-	return errors.New(serving[0].Status.Margin.Stall())
+	return errors.New(serving[0].Status.Stall())
 }
 
 // find returns the named member, and an error unless it gave its status.

@@ -116,7 +116,7 @@ func (r *voting) describe(s *status.Status) {
 	s.Role, s.Blank = status.Follower, r.raft.Standing() == consensus.Blank
 	s.MissedOverride, s.LeftWitness = r.raft.MissedOverride(), r.raft.LeftWitness()
 	s.SnapshotOnlyAt = r.awaitedLearners()
-	s.Margin, s.Excused = r.margin(), r.excused()
+	s.Margin, s.StalledBy, s.Excused = r.margin(), r.stalledBy(), r.excused()
 	s.Alarms = append(s.Alarms, r.excusalAlarms()...)
 	if s.Doubt = r.doubt(); s.Doubt != nil {
 		s.Alarms = append(s.Alarms, s.Doubt.String())

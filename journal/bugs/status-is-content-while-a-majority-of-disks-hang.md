@@ -8,7 +8,7 @@ Found by an independent test of the operator's tools, by a model.
 
 **Fix.** The margin says `hung_majority`. `status`, `/readyz`, `rulebook_serving`, the console, `backup` and `salvage` go by it. `salvage` had the same refusal while every call got `disk_full`.
 
-An observer still says that it serves, which kept the alert from firing. The alert now goes by the voters.
+[An observer still said that it serves](observer-is-ready-while-a-majority-of-disks-hang.md), which kept the alert from firing. The alert now goes by the voters.
 
 **Tests.** `hung-majority.txtar`, `small-disk.txtar`.
 

@@ -83,6 +83,8 @@ type Stock struct {
 	Smallest status.Machine `json:",omitzero"`
 	// DisksFull says that the voters admit no calls, for want of room. Those releases leave it out too.
 	DisksFull bool `json:",omitempty"`
+	// StalledBy is the root's status.Status.StalledBy. Releases before 1.4.0 leave it out.
+	StalledBy []string `json:",omitempty"`
 	// The log is final from Base to Last.
 	Base, Last, Snapshot uint64
 	// Behind says that the log ends well short of the root's.
