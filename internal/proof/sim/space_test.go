@@ -132,6 +132,37 @@ func TestARestartOfAShortVoterLiftsNoCeiling(t *testing.T) {
 	}
 }
 
+func TestCallersGetHalfTheRoomOfAShortVoterThatHasDied(t *testing.T) {
+	inClub(t, func(c club) {
+		volumes, small := c.mountVolumes(), c.machines[c.lastLeader%3+1]
+		c.join(joining{First: 1, Last: 200, In: 1e9})
+		volumes[small] = volumeOf(small, 1<<20, 95)
+		c.runFor(2 * time.Second)
+		member := 1000
+		open := func() string {
+			member += 10
+			return c.refusal(joining{First: member, Last: member + 9, In: 1e9}.call())
+		}
+		if open() != protocol.StateFull {
+			t.Fatal("there is no ceiling")
+		}
+		small.crash()
+		if c.runFor(22 * time.Second); open() != "" {
+			t.Fatal("new records are refused that the dead voter could hold")
+		}
+		for open() == "" {
+			if member > 100_000 {
+				t.Fatal("new records have no bound")
+			}
+		}
+		small.start()
+		c.runFor(5 * time.Second)
+		if s := small.boot.replica.Status(); s.State != status.Serving || s.Disk.Total == 0 || s.Disk.Outgrown() {
+			t.Errorf("after its reboot, the voter is %s, with the disk %+v", s.State, s.Disk)
+		}
+	})
+}
+
 func TestAVoterWhoseDiskIsExhaustedIsNoSpare(t *testing.T) {
 	inClub(t, func(c club) {
 		volumes, full := c.mountVolumes(), c.machines[c.lastLeader%3+1]
