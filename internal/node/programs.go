@@ -18,6 +18,7 @@ type programs struct {
 	load    func([]byte, sandbox.Options) (*sandbox.Program, error)
 	log     *slog.Logger
 	stopped <-chan struct{} // the loop, which must not take this for a failure of the host; nil outside a replica
+	serving func() bool     // whether there are calls that a compilation could hold up
 
 	mu        sync.Mutex
 	closed    bool
@@ -33,7 +34,7 @@ type program struct {
 }
 
 func newPrograms() *programs {
-	return &programs{byHash: map[protocol.Hash]*program{}, load: sandbox.Load, log: slog.Default()}
+	return &programs{byHash: map[protocol.Hash]*program{}, load: sandbox.Load, log: slog.Default(), serving: func() bool { return false }}
 }
 
 // Load gives up once the loop has stopped. A compilation cannot be interrupted, so each has a goroutine that nothing need wait for.
@@ -71,7 +72,7 @@ func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	if !ps.needWhole() && roomToInterpret() {
 		options.Later = p.later
 	}
-	beside(options.Workers, func() { p.Program, p.err = ps.load(wasm, options) })
+	ps.spareCalls(func() { p.Program, p.err = ps.load(wasm, options) })
 	if p.err != nil && protocol.HashOf(wasm) != h {
 		p.err = sandbox.ErrDamagedModule
 	}
@@ -84,6 +85,17 @@ func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	ps.mu.Unlock()
 	if closed {
 		ps.Keep(nil)
+	}
+}
+
+// spareCalls runs a compilation that somebody waits for. On one core it yields only while the replica serves, since it yields to other programs too.
+func (ps *programs) spareCalls(compile func()) {
+	if size.Small() && !ps.serving() {
+		lendThreads(1)
+		defer lendThreads(-1)
+		compile()
+	} else {
+		beside(1, compile)
 	}
 }
 
@@ -143,7 +155,7 @@ func (ps *programs) beside(compile func()) error {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		beside(1, compile)
+		ps.spareCalls(compile)
 	}()
 	select {
 	case <-done:
