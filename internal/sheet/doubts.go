@@ -82,6 +82,21 @@ func allText(row *schema.Type) bool {
 	return !slices.ContainsFunc(row.Fields, func(f schema.Field) bool { return f.Type.Kind != schema.String })
 }
 
+// checkRemarks refuses a key that may have a second cell stuck to it, where a header of one cell does not show the separator.
+func (h *header) checkRemarks(lines []line) error {
+	if h.width > 1 {
+		return nil
+	}
+	numbers := slices.ContainsFunc(lines, func(l line) bool { return allDigits(strings.TrimPrefix(l.key, "+")) })
+	for _, l := range lines {
+		at := strings.IndexAny(l.key, otherSeparators)
+		if at >= 0 && !strings.Contains(l.written[0], `"`) && (strings.Contains(l.key, "\t") || numbers && strings.ContainsFunc(l.key[at:], unicode.IsLetter)) {
+			return fmt.Errorf("row %d: %.40q may be two cells, and the header has one; give the second column a heading, or put quotes around the key", l.number, l.key)
+		}
+	}
+	return nil
+}
+
 // checkSums refuses a row that sums up those above it: one among the last, or one among keys of digits.
 func checkSums(lines []line) error {
 	for len(lines) > 0 && namesSum(lines[0].key) {

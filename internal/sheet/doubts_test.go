@@ -38,6 +38,9 @@ func TestAFileIsReadAsItsAuthorMeant(t *testing.T) {
 		{"price int64", "prefix,price,country\n44800,0,44\n44808,0,44\n", "prefix,price\n44800,0\n44808,0\n"},
 		{"", "number\n0900\n*100#\n", "number\n'*100#\n'0900\n"},
 		{"", "number\n", "number\n"},
+		{"", "key\t\n118\t\n", "key\n118\n"},
+		{"", "key\nuk|voice\nuk\n", "key\nuk\n\"=\"\"uk|voice\"\"\"\n"},
+		{"", "key\n118\n\"119;a\"\n\"a\tb\"\n", "key\n118\n\"=\"\"119;a\"\"\"\n\"=\"\"a\tb\"\"\"\n"},
 		{"", "Barred number;why\n0900;fraud\n118\n", "barred_number\n'0900\n118\n"},
 	} {
 		s := read(t, c.file, fieldsIn(c.fields)...)
@@ -63,6 +66,12 @@ func TestARowThatIsMeantOtherwiseIsRefused(t *testing.T) {
 		{"name string", "Austria,Vienna\nBelgium,Brussels\nCountry,Name\nDenmark,Copenhagen\n", "row 1: it would do as data"},
 		{"zone string", "49,germany\nprefix,zone\n33,france\n", "row 1: it would do as data"},
 		{"", "word\nadmin\nbank\nkey\nroot\n", "row 1: it would do as data"},
+		{"", "key\t\n0900\t\n118\tfraud\n", `row 3: "118\tfraud" may be two cells`},
+		{"", "msisdn\t\n118\t2027-01-09\n", `row 2: "118\t2027-01-09" may be two cells`},
+		{"", "key\nadmin\treserved\n", `row 2: "admin\treserved" may be two cells`},
+		{"", "key\n0900\n118;fraud\n", `row 3: "118;fraud" may be two cells`},
+		{"", "key\n118 | fraud\n0900\n", `row 2: "118 | fraud" may be two cells`},
+		{"zone string", "zone\t\neurope\tnew\n", `row 2: "europe\tnew" may be two cells`},
 		{"", "0900\n118\nkey\n", "row 1: it would do as data"},
 		{"zone string", "sorted_by,zone\n" + zones, "row 2: it names the columns"},
 		{"zone string", "sorted_by,zone\nname,Europe\n" + zones, "row 3: it names the columns"},

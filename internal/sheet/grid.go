@@ -16,9 +16,12 @@ type grid struct {
 	written   []string // its cells as the file has them, empty ones included
 }
 
+// otherSeparators are those that a file may have in place of the comma.
+const otherSeparators = ";\t|"
+
 // gridsOf returns one for each separator that a file may have.
 func gridsOf(file string) (grids []*grid) {
-	for _, separator := range ",;\t|" {
+	for _, separator := range "," + otherSeparators {
 		grids = append(grids, &grid{rest: file, separator: separator})
 	}
 	return grids

@@ -35,6 +35,7 @@ func (s *Sheet) CSV() []byte {
 		w.Write(texts) // A buffer takes anything.
 	}
 	write()
+	oneColumn := len(texts) == 1
 	for c := range s.sumsFirst() {
 		texts = c.cells.appendTexts(append(texts[:0], shield(string(c.key))), c.value)
 		for i, f := range s.Row.Fields {
@@ -48,7 +49,8 @@ func (s *Sheet) CSV() []byte {
 			}
 		}
 		for i, text := range texts {
-			if slices.Contains(folded, fold(unshield(text))) { // or the row might be the header
+			mayBeTwoCells := oneColumn && strings.ContainsAny(text, otherSeparators) && !strings.Contains(text, `"`)
+			if mayBeHeader := slices.Contains(folded, fold(unshield(text))); mayBeHeader || mayBeTwoCells {
 				texts[i] = `="` + unshield(text) + `"`
 			}
 		}
