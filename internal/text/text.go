@@ -51,12 +51,18 @@ func ReadFrom(file io.ReaderAt, offset int64) (io.Reader, error) {
 
 // Marked reports whether a file begins with a byte order mark.
 func Marked(file io.ReaderAt) (bool, error) {
+	encoding, err := Encoding(file)
+	return encoding != "", err
+}
+
+// Encoding returns "UTF-8" or "UTF-16" if a file begins with that one's mark, and otherwise "".
+func Encoding(file io.ReaderAt) (string, error) {
 	head := make([]byte, len(byteOrderMark))
 	n, err := file.ReadAt(head, 0)
 	if err != nil && err != io.EOF {
-		return false, err
+		return "", err
 	}
-	return markOf(head[:n]) != "", nil
+	return markOf(head[:n]), nil
 }
 
 // markOf names the encoding whose mark the bytes begin with, if any.

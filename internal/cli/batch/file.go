@@ -165,10 +165,17 @@ func strayReturn(number uint64, line []byte) error {
 func (f *File) check(ctx context.Context, at client.Position, rules *client.Description) error {
 	const usualLimit = 64 << 10
 	limit := cmp.Or(at.MaxArgumentBytes, usualLimit)
+	encoding, err := text.Encoding(f.source)
+	if err != nil {
+		return err
+	}
 	var wire []byte
 	for e, err := range f.after(ctx, at.Ran) {
 		if err != nil {
 			return err
+		}
+		if encoding == "UTF-16" && bytes.Contains(e.text, []byte("\uFFFD")) { // which is what such a half is read as
+			return fmt.Errorf(`line %d holds half of a surrogate pair, or U+FFFD: mend the text, or write \ufffd if you mean that`, e.line)
 		}
 		name, args, err := f.parse(e)
 		if err != nil {

@@ -134,3 +134,16 @@ func TestAFileIsKnownAfterItsMethodIsRemoved(t *testing.T) {
 		}
 	}
 }
+
+// Two such names would otherwise become one.
+func TestHalfASurrogatePairIsRefusedInUTF16(t *testing.T) {
+	file := "\xff\xfe"
+	for _, c := range `{"account":"ann*","amount":1}` {
+		file += string(c) + "\x00"
+	}
+	b := newBank(t)
+	if _, err := b.runOf("add", "", strings.Replace(file, "*\x00", "\x3d\xd8", 1)).Finish(t.Context()); err == nil || !strings.Contains(err.Error(), "surrogate") {
+		t.Errorf("it ended with %v", err)
+	}
+	b.want("add", "", strings.Replace(file, "*\x00", "\x3d\xd8\x00\xde", 1), nil, 0)
+}
