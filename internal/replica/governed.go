@@ -79,7 +79,7 @@ func (r *voting) vitals() govern.Vitals {
 
 func (r *voting) govern() {
 	own := r.roster.Own()
-	c := govern.Cluster{Size: r.roster.Voters(), Voters: r.voters[:0], Leader: r.raft.Leader(), Gap: r.scale.batchGap}
+	c := govern.Cluster{Size: r.roster.Counted().Len(), Voters: r.voters[:0], Leader: r.raft.Leader(), Gap: r.scale.batchGap}
 	c.Saving = time.Duration(r.saving) * consensus.TickInterval
 	c.Committed = r.raft.Holds(consensus.Position{Term: r.raft.Term(), Index: r.raft.Commit()})
 	c.Voters = append(c.Voters, govern.Voter{Vitals: own.Vitals, Number: r.Self, Site: r.who.Site, RoundTrips: own.RoundTrips})
