@@ -33,7 +33,7 @@ type devCommand struct {
 	Port         int           `placeholder:"P" help:"The first client port (default 7100, or as before). All ports lie below P+100."`
 	RestartAfter time.Duration `default:"5s" placeholder:"TIME" help:"How long a replica that dies stays down (default ${default})."`
 	sheetFiles
-	cutoff
+	restoring
 }
 
 func (*devCommand) Help() string {
@@ -48,6 +48,9 @@ Other commands find a cluster in .rulebook by themselves, when they are run besi
 }
 
 func (c *devCommand) Run(ctx context.Context, out *output) error {
+	if c.CancelSchedule && c.Restore == "" {
+		return errors.New("--cancel-schedule goes with --restore. In a cluster that runs, use `rulebook cancel`")
+	}
 	if c.chosen() && c.Restore == "" {
 		return errors.New("an index, a time or a version to go back to needs an archive: name one with --restore")
 	}

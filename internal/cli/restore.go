@@ -21,9 +21,17 @@ import (
 type restoreCommand struct {
 	From string `arg:"" name:"place" help:"A file written by rulebook backup or salvage, or an archive's folder or s3:// address."`
 	founding
-	cutoff
+	restoring
 	StateOn     []string `placeholder:"NAME" help:"Put the state only on these replicas' disks. The others copy it from them when they start, so their folders are small."`
 	Credentials string   `env:"RULEBOOK_CREDENTIALS" placeholder:"DIR" help:"An operator's folder of the old cluster, which notes the names that were revoked after the backup. An upgrade that one of them scheduled is cancelled."`
+}
+
+// restoring holds the flags that restore and dev share.
+type restoring struct {
+	cutoff
+	// CancelSchedule lets a restore undo an upgrade that was scheduled. It is off because calls would then run under the old rules after its time.
+	// Set it if that upgrade proved wrong, or was cancelled later. Its gain was not measured. See journal/bugs/backup-cannot-undo-a-scheduled-rewrite.md.
+	CancelSchedule bool `help:"Cancel any upgrade that is scheduled in the restored state. Otherwise it takes effect, at once if its time has passed."`
 }
 
 func (*restoreCommand) Help() string {
@@ -65,7 +73,7 @@ func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 }
 
 // restore writes a new cluster's first disks, and says which state they hold.
-func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f cluster.File, stateOn, revoked []string) (archive.Point, error) {
+func (c *restoring) restore(ctx context.Context, out *output, place, dir string, f cluster.File, stateOn, revoked []string) (archive.Point, error) {
 	if f.EmptyVolumes && len(stateOn) > 0 {
 		return archive.Point{}, errors.New("--state-on chooses among first disks, and --empty-volumes makes none: leave one out")
 	}
@@ -83,14 +91,15 @@ func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f 
 	out.say("writing the state at %s", pointText(point))
 	switch s := replay.Catalog().Schedule; {
 	case !s.Pending():
-	case c.BeforeVersion != nil:
+	case c.BeforeVersion != nil || c.CancelSchedule:
 		out.say("The scheduled upgrade to %s is cancelled, or it could take effect at once.", words.Title(s.Name, s.Label))
 		replay.CancelSchedule()
 	case slices.Contains(revoked, s.By) || c.cutsOffRevocation(ctx, out, place, point, s.By):
 		out.say("The scheduled upgrade to %s is cancelled, since %s, who scheduled it, was revoked later.", words.Title(s.Name, s.Label), s.By)
 		replay.CancelSchedule()
 	default:
-		out.say("Warning: an upgrade to %s is scheduled for %s, and takes effect at once if that has passed.", words.Title(s.Name, s.Label), api.Time(s.At).Format(time.RFC3339))
+		out.say("Warning: an upgrade to %s is scheduled for %s, and takes effect at once if that has passed. If it proved wrong, or was cancelled later, restore again with --cancel-schedule.",
+			words.Title(s.Name, s.Label), api.Time(s.At).Format(time.RFC3339))
 	}
 	text, _ := json.Marshal(point) // plain data cannot fail
 	if err := durable.OS.WriteFile(filepath.Join(dir, cluster.RestoredFile), append(text, '\n'), 0o644); err != nil {
