@@ -72,10 +72,18 @@ groups:
 
       - alert: RulebookArchiveBehind
         # One replica that has not heard from the archiver is no reason to wake anyone.
-        expr: min(rulebook_archive_lag_seconds and rulebook_archives > 0) > 10
+        # The second form is for replicas before release 1.4.0, which do not name the archive.
+        expr: min by (archive) (rulebook_archive_behind_seconds) > 10 or on () min(rulebook_archive_lag_seconds and rulebook_archives > 0) > 10
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The archive is {{ $value | humanizeDuration }} behind. `rulebook status` says why."}
+
+      - alert: RulebookArchiveInTrouble
+        # Its log may be up to date, and yet no snapshot lead to it.
+        expr: max by (archive) (rulebook_archive_in_trouble and rulebook_archive_behind_seconds <= 10) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The latest commands may not be restorable from {{ $labels.archive }}. `rulebook status` says why."}
 
       - alert: RulebookArchiveGone
         # Replicas forget an archive when it is retired.

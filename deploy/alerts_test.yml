@@ -144,6 +144,25 @@ tests:
         exp_samples: [{labels: '{alertname="RulebookQuotaNearlyFull", quota="receipts"}', value: 1}]
       - {eval_time: 11m, expr: 'ALERTS', exp_samples: []}
 
+  - name: one archive stops and another cannot save a snapshot, while an observer knows only of a third
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x4}
+      - {series: 'rulebook_archives{instance="a1"}', values: 3x4}
+      - {series: 'rulebook_archives{instance="o1"}', values: 1x4}
+      - {series: 'rulebook_archive_lag_seconds{instance="a1"}', values: 60+60x4}
+      - {series: 'rulebook_archive_lag_seconds{instance="o1"}', values: 1x4}
+      - {series: 'rulebook_archive_behind_seconds{instance="a1", archive="far"}', values: 60+60x4}
+      - {series: 'rulebook_archive_behind_seconds{instance="o1", archive="near"}', values: 1x4}
+      - {series: 'rulebook_archive_in_trouble{instance="a1", archive="small"}', values: 1x4}
+      - {series: 'rulebook_archive_behind_seconds{instance="a1", archive="small"}', values: 1x4}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count by (alertname, archive) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="RulebookArchiveBehind", archive="far"}', value: 1}
+          - {labels: '{alertname="RulebookArchiveInTrouble", archive="small"}', value: 1}
+
   - name: the archiver stops, and then the replica restarts
     interval: 1m
     input_series:
