@@ -78,6 +78,10 @@ func TestOneNameCannotHideAnothersArchive(t *testing.T) {
 
 	_, err := clientAs(t, c, "operator").Revoke(t.Context(), "greedy")
 	must(t, err)
+	for i := range 7 { // Nothing tells these from archives that await a successor.
+		_, err := honest.RetireArchive(t.Context(), &api.RetireArchiveRequest{Name: fmt.Sprint("made up ", i)})
+		must(t, err)
+	}
 	if s, alarms := own.Status(), c.Replicas[0].Alarms(t); len(s.Archives) != 2 || len(alarms) != 2 {
 		t.Errorf("after the revocation the status has %+v and %q", s.Archives, alarms)
 	}
