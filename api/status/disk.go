@@ -24,6 +24,8 @@ type Disk struct {
 	Promised   int64 `json:"promised_bytes,omitempty"`
 	// Lenient says that the room for that, and for overwrites, only raises the alarm, as it does below format level 5.
 	Lenient bool `json:"lenient,omitempty"`
+	// Unpromised says the same of the former alone: an archive began without this voter, which has not had that room since.
+	Unpromised bool `json:"unpromised,omitempty"`
 }
 
 // Percentages of a replica's room. The first goes by the likely size of its next snapshot, and the others by the largest that growth could make it.
@@ -140,7 +142,7 @@ func (d Disk) binding() Disk {
 	if d.Lenient {
 		d.Uncompressed = 0
 	}
-	if d.Lenient || d.Room() < leastVolumeFor(d.Promised) {
+	if d.Lenient || d.Unpromised || d.Room() < leastVolumeFor(d.Promised) {
 		d.Promised = 0
 	}
 	return d

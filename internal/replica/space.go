@@ -30,7 +30,9 @@ func (r *Replica) archivesWant() state.Archives {
 	if slices.ContainsFunc(all, unbegun) && r.keeper.WhyNoArchive() != "" {
 		all = slices.DeleteFunc(slices.Clone(all), unbegun)
 	}
-	return state.Archives{From: all.wanted(r.ordered.Base()), Begun: slices.ContainsFunc(all, func(a archive) bool { return a.Time != 0 })}
+	begun := slices.ContainsFunc(all, func(a archive) bool { return a.Time != 0 })
+	r.weighPromise(begun)
+	return state.Archives{From: all.wanted(r.ordered.Base()), Begun: begun, Binding: r.promise == made}
 }
 
 // tightDisk is what a voter reports of its disk: nothing, while that has plenty of room.

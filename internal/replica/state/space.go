@@ -43,6 +43,7 @@ func (k *Keeper) Space() status.Disk {
 	space := k.space
 	if space.Unarchived = int64(k.Trimmer.unarchived.bytes); k.Trimmer.unarchived.Begun && k.cfg.Roster.Self() != 0 {
 		space = space.Promising(int64(k.cfg.Sizes.LogMost))
+		space.Unpromised = !k.Trimmer.unarchived.Binding
 	}
 	if k.Live() {
 		usage := k.cfg.Applier.Head().Usage

@@ -20,8 +20,9 @@ const reliefTicks = int(3 * time.Second / consensus.TickInterval)
 
 // Archives says what they want of the log.
 type Archives struct {
-	From  uint64 // the first batch that one needs, or math.MaxUint64
-	Begun bool   // some archive holds anything
+	From    uint64 // the first batch that one needs, or math.MaxUint64
+	Begun   bool   // some archive holds anything
+	Binding bool   // new records are refused before they take the room for its log
 }
 
 // unarchived follows the log that archives lack.
