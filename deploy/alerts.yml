@@ -53,10 +53,10 @@ groups:
         annotations: {summary: "The quota of {{ $labels.quota }} is {{ $value | humanizePercentage }} full. Raise it with `rulebook quotas`, before calls are refused."}
 
       - alert: RulebookDiskShort
-        expr: rulebook_disk_needed_bytes / rulebook_disk_room_bytes >= 0.8 or rulebook_disk_needed_uncompressed_bytes / rulebook_disk_room_bytes >= 0.94
+        expr: rulebook_disk_needed_bytes / rulebook_disk_room_bytes >= 0.8 or rulebook_disk_needed_uncompressed_bytes / rulebook_disk_room_bytes >= 0.94 or rulebook_disk_short > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} needs {{ $value | humanizePercentage }} of its room on the disk. Enlarge the volume, before new records are refused at 90%."}
+        annotations: {summary: "{{ $labels.instance }} is short of room on its disk, and `rulebook status` says why. Enlarge the volume, before new records are refused."}
 
       - alert: RulebookOutgrowingMemory
         expr: max(rulebook_outgrowing_memory) > 0

@@ -30,6 +30,19 @@ tests:
         expr: count(ALERTS{alertstate="firing", severity="page", alertname=~"RulebookDiskShort|RulebookOutgrowingMemory"})
         exp_samples: [{labels: '{}', value: 2}]
 
+  - name: an archive's log and overwrites would each fit, but not together
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_disk_short{instance="a1"}', values: 0x2 1x3}
+      - {series: 'rulebook_disk_needed_bytes{instance="a1"}', values: 76x6}
+      - {series: 'rulebook_disk_needed_uncompressed_bytes{instance="a1"}', values: 41x6}
+      - {series: 'rulebook_disk_room_bytes{instance="a1"}', values: 100x6}
+    promql_expr_test:
+      - {eval_time: 2m, expr: 'ALERTS{alertname="RulebookDiskShort"}', exp_samples: []}
+      - eval_time: 5m
+        expr: count(ALERTS{alertstate="firing", severity="page", alertname="RulebookDiskShort"})
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: a site is lost, and then the rest
     interval: 1m
     input_series:

@@ -46,6 +46,7 @@ var readings = []struct {
 	{"disk_room_bytes", gauge, "What it can use of its volume: its snapshot, its log and the free space.", func(s *status.Status) uint64 { return uint64(s.Disk.Room()) }},
 	{"disk_needed_bytes", gauge, "The room that it needs for two snapshots and the least log.", func(s *status.Status) uint64 { return uint64(s.Disk.Needed()) }},
 	{"disk_needed_uncompressed_bytes", gauge, "The least room that it would need, if its records did not compress.", func(s *status.Status) uint64 { return uint64(s.Disk.NeededUncompressed()) }},
+	{"disk_short", gauge, "1 while it has the alarm that its disk is short of room.", func(s *status.Status) uint64 { return flag(s.Disk.Alarm() != "") }},
 	{"outgrowing_memory", gauge, "1 while the state nears the smallest voter's memory, under quotas that do not fit it.", func(s *status.Status) uint64 { return flag(s.OutgrowingMemory) }},
 	{"memory_used_bytes", gauge, "What is in use of its machine, or of its fullest control group, without the cache.", func(s *status.Status) uint64 { return uint64(s.MemoryUse.Used) }},
 	{"memory_limit_bytes", gauge, "What that machine or group allows.", func(s *status.Status) uint64 { return uint64(s.MemoryUse.Limit) }},
