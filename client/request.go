@@ -31,6 +31,9 @@ func (c *Client) invoke(ctx context.Context, writes bool, r request) error {
 		}
 		unknown = unknown || writes && err.Unknown
 		if l == nil || !err.unserved() {
+			if unknown && l != nil && !err.Unknown { // which may say that nothing was changed
+				err.Message = "one try got no answer, and a later one was refused: " + err.Message
+			}
 			err.Unknown = unknown
 			return err
 		}
