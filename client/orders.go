@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -10,6 +12,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 )
@@ -35,7 +38,7 @@ func (c *Client) renewOrders(ctx context.Context, signer string) {
 		if err != nil || !isListedVoter(own, from) {
 			return err
 		}
-		if request.Order = signAgain(own, signer, reply.Json); request.Order != "" {
+		if request.Order = c.voters().signAgain(ctx, own, signer, reply.Json); request.Order != "" {
 			_, err = rpc.ChangeVoters(ctx, request)
 		}
 		return err
@@ -43,14 +46,23 @@ func (c *Client) renewOrders(ctx context.Context, signer string) {
 }
 
 // signAgain returns, as JSON, those orders in a list of voters that truly bear a signer's signature, under one's own. It returns "" for none.
-func signAgain(own *Credentials, signer, listed string) string {
+// A thief may have that key and a voter's. So it leaves out any order that this list, or that of any voter which serves, has not carried out.
+func (c *Client) signAgain(ctx context.Context, own *Credentials, signer, listed string) string {
 	var list voters.List
 	if json.Unmarshal([]byte(listed), &list) != nil {
 		return ""
 	}
+	orders := slices.DeleteFunc(list.Orders, func(o voters.Order) bool {
+		by, err := own.Signer(o)
+		return err != nil || by != signer || !isCarriedOut(o, list)
+	})
+	if len(orders) == 0 {
+		return ""
+	}
 	var renewed []voters.Order
-	for _, o := range list.Orders {
-		if by, err := own.Signer(o); err != nil || by != signer {
+	witnesses := c.statuses(ctx)
+	for _, o := range orders {
+		if slices.ContainsFunc(witnesses, func(s Status) bool { return s.State == status.Serving && !isCarriedOut(o, s.Voters) }) {
 			continue
 		}
 		if signed, err := own.Sign(o); err == nil {
@@ -62,6 +74,32 @@ func signAgain(own *Credentials, signer, listed string) string {
 	}
 	text, _ := json.Marshal(renewed) // plain data cannot fail
 	return string(text)
+}
+
+func isCarriedOut(o voters.Order, in voters.List) bool {
+	m, number := in.Find(o.Name)
+	if o.Step == voters.Remove {
+		return m.Stage.Gone()
+	}
+	return number != 0 && (m.Stage.Votes() || m.Stage == voters.Leaving)
+}
+
+// witnessShare is the part of the client's timeout, one in so many, for which a silent voter may hold up a revocation.
+const witnessShare = 30
+
+// statuses asks the replicas that the client began with, all at once. It has a zero for each that does not answer.
+func (c *Client) statuses(ctx context.Context) []Status {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout/witnessShare)
+	defer cancel()
+	all := make([]Status, len(c.config.Replicas))
+	var asking sync.WaitGroup
+	for i, replica := range c.config.Replicas {
+		asking.Go(func() {
+			c.ask(ctx, replica, func(ctx context.Context, rpc api.RulebookClient) error { return readStatus(ctx, rpc, &all[i]) })
+		})
+	}
+	asking.Wait()
+	return all
 }
 
 // isListedVoter goes by the file that the client began with, since any member can send it a later list.

@@ -58,10 +58,10 @@ func TestARevocationSignsNoOrderThatWasNeverGiven(t *testing.T) {
 		must(t, err)
 		return o
 	}
-	altered := sign(olga, "given")
+	altered := sign(olga, "a1")
 	altered.Name = "altered"
 	list := c.File.FirstVoters()
-	list.Changes, list.Orders = 1, []voters.Order{sign(olga, "given"), altered, sign(c.Credentials(t, "caller"), "callers")}
+	list.Changes, list.Orders = 1, []voters.Order{sign(olga, "a1"), altered, sign(c.Credentials(t, "caller"), "callers")}
 	client := clientAs(t, c, "operator")
 	must(t, client.Connect(t.Context()))
 	command := machine.Command{Kind: machine.SetVoters, Voters: list}
@@ -73,7 +73,7 @@ func TestARevocationSignsNoOrderThatWasNeverGiven(t *testing.T) {
 		must(t, err)
 	}
 	for _, o := range voter.Catalog().Voters.Orders {
-		if by, err := operator.Signer(o); (err == nil && by == "operator") != (o.Name == "given") {
+		if by, err := operator.Signer(o); (err == nil && by == "operator") != (o.Name == "a1") {
 			t.Errorf("the order for %s is now signed by %q: %v", o.Name, by, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
@@ -18,9 +19,7 @@ import (
 
 // A voter's key puts in the state an order under an operator's stolen key, for a removal that has not happened.
 func TestARevocationSignsNoOrderThatAThiefPlanted(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the operator has signed the removal of a1") {
-		return
-	}
+	t.Parallel()
 	c := servertest.Start(t, true, "a")
 	voter, operator := c.Replicas[0].Node, clientAs(t, c, "operator")
 	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
@@ -67,5 +66,62 @@ func TestAClientTakesNoAnswerFromARevokedObserver(t *testing.T) {
 	defer shop.Close()
 	if answer, err := shop.Call(t.Context(), "get", servertest.Change{Account: "ann"}, nil); err == nil {
 		t.Errorf("the client believed %s", answer.Replica)
+	}
+}
+
+// lyingVoter shows a list of voters that is not the cluster's, and keeps each command that would change it.
+type lyingVoter struct {
+	server.Backend
+	list   voters.List
+	signed chan []voters.Order
+}
+
+func (l lyingVoter) Catalog() *machine.Catalog {
+	catalog := *l.Backend.Catalog()
+	catalog.Voters = l.list
+	return &catalog
+}
+
+func (l lyingVoter) Status() status.Status {
+	own := l.Backend.Status()
+	own.Voters = l.list
+	return own
+}
+
+func (l lyingVoter) Submit(command []byte, done func(machine.Receipt, error)) {
+	if c := new(machine.Command); c.Parse(command) == nil && c.Kind == machine.SetVoters {
+		l.signed <- c.Voters.Orders
+		command = (&machine.Command{Kind: machine.Ping}).Append(nil)
+	}
+	l.Backend.Submit(command, done)
+}
+
+// The operator's client talks to the thief, who says that the removal has happened.
+func TestARevocationSignsNoChangeThatAnotherVoterLacks(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, true, "a", "b", "c")
+	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
+	must(t, err)
+	olga, err := authority.Issue(c.File, "olga", cluster.Operator)
+	must(t, err)
+	planted, err := olga.Sign(voters.Order{Step: voters.Remove, Name: "c3"})
+	must(t, err)
+	liar := lyingVoter{c.Replicas[0].Node, c.File.FirstVoters().Ordered(planted), make(chan []voters.Order, 100)}
+	liar.list.Changes, liar.list.Members[2].Stage = 1, voters.Removed
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	thief := server.New(server.Config{Backend: liar, Credentials: c.Credentials(t, "a1"), Log: slog.New(slog.DiscardHandler)})
+	go thief.Serve(listener)
+	defer thief.Stop()
+
+	config, err := client.Load(filepath.Join(c.Dir, "operator"))
+	must(t, err)
+	config.Replicas[0].Address, config.Site, config.Timeout = listener.Addr().String(), "a", 2*time.Minute
+	operator, err := client.New(config)
+	must(t, err)
+	defer operator.Close()
+	_, err = operator.Revoke(t.Context(), "olga")
+	if must(t, err); len(liar.signed) > 0 {
+		t.Error("the operator has signed the removal of c3")
 	}
 }
