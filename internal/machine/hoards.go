@@ -4,19 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/release"
 )
 
 // A revoked name's long-lived receipts must stay, since a successor may resend its calls. From level 5 they take no room from other callers.
+// Nor does whatever any other name holds beyond half of either quota of receipts.
 // The quota may then be exceeded by that much, and the ceiling keeps it within the voters' disks and memory.
 
 // hoarders returns the owners of the names that were revoked so lately that they may still have receipts.
 func (m *Machine) hoarders() (owners []ID) {
 	u := m.upgrades
-	if !release.HoardsGiveWay.At(u.level) {
-		return nil
-	}
 	const rounding = int64(3 * time.Minute) // of a receipt's end, with its grace
 	for name, r := range u.revoked.byName {
 		if m.time-r.Time > u.limits.LongLife+rounding {
@@ -39,12 +38,51 @@ func (m *Machine) hoarded(owners []ID) (bytes uint64) {
 	return bytes
 }
 
-// hasRoomBesideHoards is for a long-lived receipt that the quota has no room for. A hoarder's successor gains nothing, or it would have no bound.
+// largestShare returns the most that any owner but those holds of the quota.
+func (m *Machine) largestShare(but []ID) (most uint64) {
+	for id := range m.receipts.Owners {
+		share, owner := m.receipts.Share(id), [kept.OwnerBytes]byte(id[:])
+		if share <= most || slices.Contains(but, ID(id)) {
+			continue
+		}
+		for name := range m.upgrades.revoked.byName {
+			if ownerOf([]byte(name), m.seed) == owner {
+				share -= m.receipts.Margin(owner) // which is waived
+				break
+			}
+		}
+		most = max(most, share)
+	}
+	return most
+}
+
+// hasRoomBesideHoards is for a long-lived receipt that the quota has no room for. A hoarder, or its successor, gains nothing, or it would have no bound.
 func (m *Machine) hasRoomBesideHoards(private ID) bool {
-	u, owners := m.upgrades, m.hoarders()
-	if clear(private[kept.OwnerBytes:]); owners == nil || slices.Contains(owners, private) {
+	u := m.upgrades
+	if !release.HoardsGiveWay.At(u.level) {
 		return false
 	}
-	held := int64(m.receipts.Bytes(kept.Long) - m.waived())
-	return held < capped(u.limits.LongReceiptBytes+int64(m.hoarded(owners)), u.ceiling.LongReceipts)
+	owners, quota := m.hoarders(), u.limits.LongReceiptBytes
+	if clear(private[kept.OwnerBytes:]); slices.Contains(owners, private) {
+		return false
+	}
+	room := quota + int64(m.hoarded(owners))
+	if own := m.receipts.Share(private); int64(own) < quota/2 {
+		room += beyondHalf(m.largestShare(owners), quota)
+	}
+	return int64(m.receipts.Bytes(kept.Long)-m.waived()) < capped(room, u.ceiling.LongReceipts)
 }
+
+// mayBorrow is for a short-lived receipt that the quota has no room for. That quota is large, so the memory is borrowed from the records'.
+func (m *Machine) mayBorrow(private ID) bool {
+	u := m.upgrades
+	quota := u.limits.ReceiptBytes
+	if !release.HoardsGiveWay.At(u.level) || int64(m.receipts.ShortShare(private)) >= quota/2 {
+		return false
+	}
+	loan := min(beyondHalf(m.receipts.LargestShortShare(), quota), status.LargestLoan(quota, m.room()))
+	return int64(m.receipts.Bytes(kept.Short)) < capped(quota+loan, u.ceiling.Receipts)
+}
+
+// beyondHalf returns how much of a quota's second half a share takes.
+func beyondHalf(share uint64, quota int64) int64 { return max(min(int64(share), quota)-quota/2, 0) }

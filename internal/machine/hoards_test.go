@@ -2,6 +2,7 @@ package machine
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 )
@@ -53,4 +54,73 @@ func TestAHoardGivesWayOnlyFromLevel5AndWithinTheCeiling(t *testing.T) {
 	fillsTo("second", quota*3/2)
 	apply(t, m, Command{Kind: SetCeiling})
 	fillsTo("third", 2*quota)
+}
+
+func TestOneCallerLeavesTheOthersHalfOfTheLongLivedReceipts(t *testing.T) {
+	const quota = 128 << 10
+	for _, sequence := range []uint64{0, 1} {
+		m := start(t, Genesis{Voters: 1, Level: 5, Module: variant(t, "whole"), Limits: Limits{LongReceiptBytes: quota}}, Options{})
+		defer m.Close()
+		add := call(t, m, "add", `{"key": "a", "amount": 1}`)
+		if add.Sequence = sequence; sequence == 0 {
+			add.Life = 3600e9
+		}
+		hogged := hoard(t, m, "mallory", add)
+		loaded := restore(t, save(t, m.Snapshot()), m.options)
+		defer loaded.Close()
+		for _, m := range []*Machine{m, loaded} {
+			if ran := hoard(t, m, "shop", add); ran < hogged*48/100 {
+				t.Errorf("the other caller ran %d calls, after the first had run %d", ran, hogged)
+			}
+			if ran := hoard(t, m, "mallory+2", add) + hoard(t, m, "third", add); ran > 0 || m.Usage().LongReceiptBytes > quota*151/100 {
+				t.Errorf("%d more calls ran, and the receipts take %d bytes", ran, m.Usage().LongReceiptBytes)
+			}
+		}
+		if m.Digest() != loaded.Digest() {
+			t.Error("a machine that was loaded from a snapshot judged otherwise")
+		}
+	}
+}
+
+// The flood comes first in each second, and takes all that it may. The shop needs about two fifths of the quota.
+func TestAFloodLeavesRoomForAnotherCallersReceipts(t *testing.T) {
+	const quota, life, each = 256 << 10, 300, 6
+	for _, c := range []struct{ shopFrom, floodFrom int64 }{{0, life + 10}, {10, 0}} {
+		m := start(t, Genesis{Voters: 1, Level: 5, Module: variant(t, "whole"), Limits: Limits{ReceiptBytes: quota}}, Options{})
+		defer m.Close()
+		add := call(t, m, "add", `{"key": "a", "amount": 1}`)
+		add.Life = life * second
+		for now := range int64(3 * life) {
+			if err := m.Apply(m.Time()+second, [][]byte{(&Command{Kind: Ping}).Append(nil)}, nil); err != nil {
+				t.Fatal(err)
+			}
+			if now >= c.floodFrom {
+				fill(t, m, "mallory", add, math.MaxInt)
+			}
+			if now >= c.shopFrom && fill(t, m, "shop", add, each) < each {
+				t.Fatalf("%+v: the shop was refused after %d s", c, now)
+			}
+		}
+		if share := m.receipts.ShortShare(m.privateIDOf(&Command{By: "shop"})); share < quota/3 {
+			t.Errorf("the shop holds only %d bytes", share)
+		}
+	}
+}
+
+func TestReceiptsBorrowOnlyFromLevel5AndWhatTheRecordsLeave(t *testing.T) {
+	const quota = 64 << 10
+	for _, c := range []struct {
+		level                  int
+		records, ceiling, want int64
+	}{{4, quota, 0, quota * 10 / 9}, {5, quota, 0, quota * 3 / 2}, {5, quota / 4, 0, quota * 5 / 4}, {5, quota, quota * 4 / 3, quota * 4 / 3}} {
+		m := start(t, Genesis{Voters: 1, Level: c.level, Module: variant(t, "whole"), Limits: Limits{StateBytes: c.records, ReceiptBytes: quota}}, Options{})
+		defer m.Close()
+		apply(t, m, Command{Kind: SetCeiling, Ceiling: Ceiling{Quotas: Quotas{Receipts: c.ceiling}}})
+		add := call(t, m, "add", `{"key": "a", "amount": 1}`)
+		hoard(t, m, "mallory", add)
+		hoard(t, m, "shop", add)
+		if got := int64(m.Usage().ReceiptBytes); got < c.want*99/100 || got > c.want*101/100 {
+			t.Errorf("%+v: the receipts take %d bytes", c, got)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"math"
 	"testing"
 
 	"example.com/rulebook/api/protocol"
@@ -10,7 +11,13 @@ import (
 // hoard sends a command in a name under new ids until it is refused for want of room, and returns how often it ran.
 func hoard(t *testing.T, m *Machine, by string, c Command) (ran int) {
 	t.Helper()
-	for c.By, c.Deadline = by, m.Time()+second; ; ran++ {
+	return fill(t, m, by, c, math.MaxInt)
+}
+
+// fill is hoard, for at most so many calls.
+func fill(t *testing.T, m *Machine, by string, c Command, most int) (ran int) {
+	t.Helper()
+	for c.By, c.Deadline = by, m.Time()+second; ran < most; ran++ {
 		c.ID = ID{1, byte(m.Index()), byte(m.Index() >> 8)}
 		if r := receiptOf(t, m, c); r.Reason == protocol.ReceiptsFull {
 			return ran
@@ -18,6 +25,7 @@ func hoard(t *testing.T, m *Machine, by string, c Command) (ran int) {
 			t.Fatalf("%s got %+v", by, r)
 		}
 	}
+	return ran
 }
 
 func TestOneCallerCannotFillTheReceiptsOfAll(t *testing.T) {

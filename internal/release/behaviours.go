@@ -182,7 +182,7 @@ const (
 
 // Level 5: quotas.
 const (
-	// HoardsGiveWay keeps a revoked name's long-lived receipts from counting against other callers.
+	// HoardsGiveWay keeps a revoked name's long-lived receipts from counting against other callers, and any name's receipts beyond half of their quota.
 	HoardsGiveWay Behaviour = 5
 	// CeilingTakesPrecautions has the ceiling keep room for overwrites and for an absent archiver. Before, that could have stopped writes in mid-roll.
 	CeilingTakesPrecautions Behaviour = 5

@@ -54,6 +54,34 @@ func (s *Set) Share(id [16]byte) uint64 {
 	return s.shares[Long][owner] + s.sequences.shares[owner]
 }
 
+// mostOwners is far more callers than a cluster has. Only forged names could make a search of them slow.
+const mostOwners = 1024
+
+// LargestShortShare returns that of any owner, or 0 if there are too many.
+func (s *Set) LargestShortShare() (most uint64) {
+	if s.endStreaks(); len(s.shares[Short]) <= mostOwners {
+		for _, share := range s.shares[Short] {
+			most = max(most, share)
+		}
+	}
+	return most
+}
+
+// Owners yields an id of each owner that has a Share, perhaps twice, and in no order. It yields none if there are too many.
+func (s *Set) Owners(yield func(id [16]byte) bool) {
+	if s.endStreaks(); len(s.shares[Long])+len(s.sequences.shares) > mostOwners {
+		return
+	}
+	for _, owners := range [...]shares{s.shares[Long], s.sequences.shares} {
+		for owner := range owners {
+			var id [16]byte
+			if copy(id[:], owner[:]); !yield(id) {
+				return
+			}
+		}
+	}
+}
+
 // ShortShare returns how much of Bytes(Short) does.
 func (s *Set) ShortShare(id [16]byte) uint64 {
 	s.endStreaks()
