@@ -72,8 +72,11 @@ func retrying[T any](ctx context.Context, rehearse func() (T, error)) (T, error)
 func (u *upgrade) prepareRehearsal(ctx context.Context) error {
 	for {
 		state, err := u.awaitVotes(ctx)
-		if err != nil || state.Active.GetNumber() >= u.options.Replaces {
+		if err != nil {
 			return err
+		}
+		if active := state.Active.GetNumber(); active >= u.options.Replaces {
+			return u.checkFallback(ctx, active)
 		}
 		if err := u.awaitTurn(ctx, func(s *api.ProgressReply) bool { return s.Active.GetNumber() >= u.options.Replaces }); err != nil {
 			return err

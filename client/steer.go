@@ -77,7 +77,7 @@ func (c *Client) standing(ctx context.Context) (state *api.ProgressReply, err er
 
 // Rollback brings back the previous rules as a new version, provided that the given one is
 // still active. It returns the last index of that one. What it did to records stays done.
-// It fails with schedule_voided if a scheduled upgrade would then never come.
+// It fails with schedule_voided if a scheduled upgrade would then never come, and with unsafe_fallback if timers would stop that must not.
 func (c *Client) Rollback(ctx context.Context, replaces uint32) (index uint64, err error) {
 	state, err := c.standing(ctx)
 	if err != nil {
@@ -86,10 +86,15 @@ func (c *Client) Rollback(ctx context.Context, replaces uint32) (index uint64, e
 	if state.Active.GetNumber() == replaces && awaits(state.Schedule, replaces) {
 		return 0, voided(state.Schedule)
 	}
+	if state.Active.GetNumber() == replaces && state.Fallback != nil {
+		if err := c.checkReturn(ctx, state.Fallback.Module); err != nil {
+			return 0, err
+		}
+	}
 	return c.rollBack(ctx, replaces, false)
 }
 
-// ForceRollback is Rollback, even if that voids a scheduled upgrade.
+// ForceRollback is Rollback, even if that voids a scheduled upgrade or stops such timers.
 func (c *Client) ForceRollback(ctx context.Context, replaces uint32) (index uint64, err error) {
 	return c.rollBack(ctx, replaces, true)
 }

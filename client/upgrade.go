@@ -60,6 +60,9 @@ type UpgradeOptions struct {
 	// VoidSchedule lets the upgrade take the turn of a scheduled one, which then never comes. It is off so that such an upgrade
 	// fails with schedule_voided. Set it if someone has chosen to give the schedule up. See journal/bugs/go-client-silently-voids-a-scheduled-upgrade.md.
 	VoidSchedule bool
+	// AnyFallback lets the upgrade go ahead although timers that a module needs could then stop. It is off so that such an upgrade
+	// fails with unsafe_fallback. Set it if those timers may wait. See journal/bugs/rollback-to-the-v5-of-1.3.0.md.
+	AnyFallback bool
 	// KeepSchedule does nothing, on or off.
 	//
 	// Deprecated: a schedule is kept unless VoidSchedule is set. See journal/bugs/go-client-silently-voids-a-scheduled-upgrade.md.
@@ -214,6 +217,9 @@ func (u *upgrade) approach(ctx context.Context) error {
 	}
 	if s := state.Schedule; !u.options.VoidSchedule && u.voids(s) {
 		return voided(s)
+	}
+	if err := u.checkFallback(ctx, state.Active.GetNumber()); err != nil {
+		return err
 	}
 	err = u.activate(ctx)
 	refusal, ok := errors.AsType[*Error](err)

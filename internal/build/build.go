@@ -25,7 +25,11 @@ func Module(ctx context.Context, rules string) ([]byte, error) {
 	case err != nil:
 		return nil, fmt.Errorf("rules must be a Go package folder or a .wasm file: %w", err)
 	case info.IsDir():
-		return fromFolder(ctx, rules)
+		module, err := fromFolder(ctx, rules)
+		if err != nil {
+			return nil, err
+		}
+		return withFallback(module, rules)
 	case filepath.Ext(rules) == ".wasm":
 		return os.ReadFile(rules)
 	case filepath.Ext(rules) == ".go":

@@ -42,7 +42,7 @@ type rollbackCommand struct {
 	Replaces uint32 `placeholder:"N" help:"Go ahead only if version N is active."`
 	// Force lets a rollback take the turn of a scheduled upgrade. It is off because that upgrade would then never come.
 	// Set it when the rollback cannot wait for `rulebook cancel`. See journal/what-a-rehearsal-compares.md.
-	Force bool `help:"Go ahead even if a scheduled upgrade would then never come."`
+	Force bool `help:"Go ahead even if a scheduled upgrade would then never come, or timers would stop that the rules need."`
 	consent
 	target
 }

@@ -31,17 +31,6 @@ func TestAnIMSIFromBeforeV6IsNotGivenAway(t *testing.T) {
 	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: statement(book, "1").IMSI}).Declined("imsi_taken")
 }
 
-func TestARenewalMissedUnderRelease130PaysThePriceOfItsTime(t *testing.T) {
-	v5 := filepath.Join(release130(t), "v5")
-	if known.Bug(t, "renewed 8500000") {
-		return
-	}
-	book := missedARenewal(t, v5)
-	book.Upgrade("../v7")
-	book.Advance(day)
-	expectEvents(t, book, "2030-01-07 renewed 8000000 34000000")
-}
-
 func TestACopyUnderAnUnrelatedNameIsNotChargedAgainJustAfterTheUpgrade(t *testing.T) {
 	earlier := filepath.Join(release130(t), "v1")
 	if known.Bug(t, "17 messages were charged as 18") {

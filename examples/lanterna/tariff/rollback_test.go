@@ -105,13 +105,16 @@ func missedARenewal(t *testing.T, v5 string) *sdktest.Book {
 	return book
 }
 
-func TestAMissedRenewalPaysItsOwnPriceOnceIfV6ReturnsFirst(t *testing.T) {
-	book := missedARenewal(t, filepath.Join(release130(t), "v5"))
-	for _, rules := range []string{"../v6", "../v7"} {
-		book.Upgrade(rules)
-		book.Advance(day)
+// Only v5 may follow that release's, as safe-fallback.txtar shows. With --force, v6 does as well.
+func TestARenewalMissedUnderRelease130PaysThePriceOfItsTime(t *testing.T) {
+	for _, first := range []string{"../v5", "../v6"} {
+		book := missedARenewal(t, filepath.Join(release130(t), "v5"))
+		for _, rules := range []string{first, "../v7"} {
+			book.Upgrade(rules)
+			book.Advance(day)
+		}
+		expectEvents(t, book, "2030-01-07 renewed 8000000 34000000")
 	}
-	expectEvents(t, book, "2030-01-07 renewed 8000000 34000000")
 }
 
 // underRelease130 returns a book on which that release's v6 has set Ada's timer.
