@@ -34,6 +34,7 @@ func (a *account) chargeEvent(r *CreditRequest, demands []demand, grants []Grant
 	if err := a.checkEventIsNew(r); err != nil {
 		return false, err
 	}
+	a.openBacklog(r)
 	e := PaidEvent{r.Session, r.Number, a.dateOf(r), r.Made == 0}
 	if err := a.payForAll(demands, grants); err != nil {
 		refuse(demands, err)
@@ -71,7 +72,7 @@ func (a *account) checkEventIsNew(r *CreditRequest) error {
 	if r.Made <= max(a.Inherited, a.Brief) {
 		kept = min(kept, leastKept)
 	}
-	if err == nil && (a.mayBeForgotten(r, a.past.events, kept) || a.mayHaveRunUndated(r, max(a.Inherited, a.Undated))) {
+	if err == nil && (a.mayBeForgotten(r, a.past.events, kept) && !a.isOfBacklog(r) || a.mayHaveRunUndated(r, max(a.Inherited, a.Undated))) {
 		return errTooLate
 	}
 	return err

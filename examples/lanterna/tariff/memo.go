@@ -22,7 +22,7 @@ func (a *account) addSpare(octets int64) {
 	}
 }
 
-func (p *past) lists() [3]*dates { return [...]*dates{&p.events, &p.requests, &p.foreign} }
+func (p *past) lists() [4]*dates { return [...]*dates{&p.events, &p.requests, &p.foreign, &p.backlog} }
 
 // recall loads the account's past.
 func (a *account) recall() {

@@ -48,19 +48,11 @@ func TestARangeOfBusyAccountsIsLeftAloneBeforeV6(t *testing.T) {
 	busyPools(t, "v1").Call("provision", `{"first": 1, "count": 32}`).OK(`{"opened": 0}`)
 }
 
-func TestASecondBacklogIsChargedAfterALongOneOfTheSameTime(t *testing.T) {
+func TestASecondBacklogIsChargedHoweverLongAfterTheFirst(t *testing.T) {
 	if known.Bug(t, "got declined too_late") {
 		return
 	}
-	n := newNetwork(t)
-	var first []tariff.CreditRequest
-	second := n.request("event", 999, 0, oneText)
-	second.Made++
-	for session := range uint64(400) {
-		first = append(first, n.request("event", session, 0, octets(0, 1)))
-		n.wait(3 * time.Second)
-	}
-	for _, r := range append(first, second) {
-		n.send(r).OK(nil)
-	}
+	n, _, second := afterALongBacklog(t)
+	n.wait(10 * time.Minute)
+	n.send(second).OK(nil)
 }

@@ -29,6 +29,7 @@ type past struct {
 	events, requests dates  // of those whose traces have gone
 	caller           uint64 // the mark of the last one
 	foreign          dates  // of all that ran under other callers' names, whose receipts this one cannot find
+	backlog          dates  // see backlog.go
 	adopted          uint32 // no request that an earlier release ran, and so left no trace of, is later
 }
 
