@@ -21,19 +21,21 @@ The same test passed rules that open accounts which they cannot charge, since th
 
 It also found that a key in the shadow fell ever further behind a repeating timer. Now the shadow runs a key's timers whenever the state does so again.
 
-**What a whole shadow cost.** Up to 10,000 calls ran twice, the second time on one core. On three workers of a busy machine, so many of Lanterna's top-ups took 87 to 100 ms with a probation, and 28 to 45 ms without one, over three runs each. The shadow held 3 MB.
+**What it cost to follow at once.** Up to 10,000 calls ran twice, the second time on one core. On three workers of a busy machine, so many of Lanterna's top-ups took 87 to 100 ms with a probation, and 28 to 45 ms without one, over three runs each. The shadow held 3 MB.
 A change of layout has no shadow, since the old rules cannot run.
 
-**From the whole to a sample.** A shadow that had to be whole [slowed every call](bugs/probation-slows-calls-after-a-change-of-prices.md), and [excused too little](bugs/job-or-full-shadow-lets-one-caller-roll-back.md) once it was not.
+**Making it cheaper.** That [slowed every call](bugs/probation-slows-calls-after-a-change-of-prices.md) after a change of prices.
 
 | Way | Why not, or why |
 |---|---|
-| Begin at the first failure | It costs sound rules nothing, but misses accounts that are all opened before any is charged |
-| Keep the calls, and replay them when one fails | It still copies every record, needs the same bounds, and makes one call pay for thousands |
+| Begin at the first failure | It misses accounts that are all opened before any is charged |
 | Judge by callers | It passes rules that spoil the rows of a sole gateway |
-| **Follow what a budget allows, and blame only on evidence** | Chosen. A write that is not followed takes its keys out, so no entry is stale. Blank rows went, with the notions of a late and a whole shadow |
+| Follow a sample, and blame only on evidence | Built first. It cut the cost of 10,000 Diameter requests from 88 ms to 19, but [gave wrong verdicts both ways](bugs/sampled-shadow-gives-wrong-verdicts.md) |
+| **Keep the calls, and follow them once one fails under both versions** | Chosen. It costs 22 ms, and the verdicts are those of a whole shadow |
 
-Only the last was built. The budget is fuel, paid for by logged time, so a quiet cluster follows everything. A sample would see only its share of the spoilt rows. So once it has shown one, failures on other keys count too.
+We first guessed that the last would need every entry that each call had read. It needs only each entry from before its first write, since the state still has the others.
+The call that fails pays for those before it: 93 ms after 10,000 such requests. A long probation pays that once too, and then follows each call at once.
 
 **What stays.** A call that fails only because a new price left another balance counts, since a spoilt row is no different. So does bad input on a row that only the new rules would have made.
-Rules that spoil few rows on a busy cluster may miss the sample. A job runs in the shadow too, so rows that it spoils are excused. After the repair of a migration or a job every failure counts, since no proven code can say what that pass should have written.
+A shadow beyond 32 MiB may lack a spoilt row, so the call must then fail on blank rows as well. [A job runs in the shadow too](bugs/job-or-full-shadow-lets-one-caller-roll-back.md), so rows that it spoils are excused.
+After the repair of a migration or a job every failure counts, since no proven code can say what that pass should have written.

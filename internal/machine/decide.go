@@ -68,8 +68,7 @@ func (m *Machine) administer(d *draft) (err error) {
 	if m.noteLateSchedule(); m.levelAllows(&m.block.other) {
 		err = m.obey(&m.block.other, d)
 	}
-	if err == nil && m.shadow.root != nil && before.migration == nil && m.upgrades.migration != nil {
-		m.workers[0].upgrades = m.upgrades
+	if err == nil && m.shadow.of != 0 && before.migration == nil && m.upgrades.migration != nil {
 		m.shadow, err = m.shadowThroughPass()
 	}
 	if err != nil {

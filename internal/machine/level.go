@@ -43,7 +43,9 @@ func (m *Machine) raiseLevel(level int) error {
 			u.namePassInSchedule()
 		}
 		m.publish(u)
-		m.castShadow()
+		if m.tally.Calls == 0 { // Otherwise any row may be spoilt, so the probation keeps the terms under which it began.
+			m.castShadow()
+		}
 	}
 	return nil
 }

@@ -60,25 +60,34 @@ func (c *Catalog) provenReferee() *Version {
 	return nil
 }
 
-// failedBefore reports whether a call would have failed with no upgrade: proven rules fail it too, and the shadow does not blame its rows.
-// Once that has shown one spoilt row, the entries that it lacks get no benefit of the doubt.
+// failedBefore reports whether a call would have failed with no upgrade: proven rules fail it too, and still do on the rows
+// that they would have written. If some of those may be unknown, it must fail on blank rows as well.
 func (m *Machine) failedBefore(o *order) (bool, error) {
 	if m.shadow.of == 0 {
 		return false, nil
 	}
-	if opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed }); opinion != outcomes.WouldNotAccept {
+	if fail, err := m.refereesFail(o); !fail {
 		return false, err
 	}
-	s := &understudy{m.workers[0], m.shadow}
-	outcome, err := s.run(o)
-	if err != nil {
+	s := m.understudy()
+	if err := s.catchUp(); err != nil {
 		return false, err
 	}
-	if outcome == OK || outcome == Declined || s.lackedARow() {
-		m.shadow.spoilt = true
-		return false, nil
+	m.shadow = s.shadow
+	if outcome, err := s.run(o); err != nil || outcome != Failed || s.lackedARow() {
+		return false, err
 	}
-	return !s.spoilt || !s.missedAKey(), nil
+	if !s.partial {
+		return true, nil
+	}
+	s.tx.blankRows = true
+	defer func() { s.tx.blankRows = false }()
+	return m.refereesFail(o)
+}
+
+func (m *Machine) refereesFail(o *order) (bool, error) {
+	opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed })
+	return opinion == outcomes.WouldNotAccept, err
 }
 
 // askReferees says whether any of them gives a call a better outcome. It runs in the call's turn,

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,6 +55,7 @@ type settler struct {
 	timers    []runner // for each module whose timers it has run, until Unload
 
 	standIn uint32 // unless it is 0, the latest version whose code may run timers
+	asOf    uint32 // unless it is 0, the version under which a deferred command ran
 
 	step step
 	held []byte // the rows that have been written
@@ -109,6 +111,7 @@ func (s *settler) settle(e *entry.Entry, stored *table.Record, until instant) (d
 		done.stamp, done.changed = u.registry.Stamp, true
 	}
 	if len(e.Timers) > 0 {
+		until.version = cmp.Or(s.asOf, until.version)
 		err = s.runTimers(stored.Key, e, until, &done)
 	}
 	return done, err

@@ -8,15 +8,16 @@ import (
 	"example.com/rulebook/internal/release"
 )
 
-// A shadow holds some entries that were written during a probation, as the proven rules would have left them. It is part of the
+// A shadow holds the entries that were written during a probation, as the proven rules would have left them. It is part of the
 // state, and is never changed in place, so a head needs no copy of it. The zero value is no shadow. understudy.go keeps it.
 type shadow struct {
-	of     uint32 // the version with those rules
-	paidAt int64  // the logged time that pays for its work so far
-	spoilt bool   // it has shown a spoilt row, under the active version
-	bytes  int64
-	sum    table.Sum
-	root   *shadowNode
+	of       uint32 // the version with those rules
+	fuel     int64  // of all the commands that it has followed or deferred
+	partial  bool   // it may lack an entry that unproven rules have written
+	deferred *deferred
+	bytes    int64
+	sum      table.Sum
+	root     *shadowNode
 }
 
 // A shade is one entry of a shadow, or the lack of one.
@@ -115,9 +116,9 @@ func (h *shade) sum(seed uint64) table.Sum {
 func (s *shadow) encodeSummary(e *encoder, level int) {
 	if release.OnlyNewFailuresCount.At(level) {
 		e.uint32(s.of)
-		e.int64(s.paidAt)
-		e.flag(s.spoilt)
-		e.sum(s.sum)
+		e.int64(s.fuel)
+		e.flag(s.partial)
+		e.sum(s.sum.Plus(s.deferred.sum()))
 	}
 }
 
@@ -133,27 +134,39 @@ func (s *shadow) encode(e *encoder, level int) {
 		e.uint32(h.Layout)
 		e.flag(h.exists)
 	}
+	cues := s.deferred.oldestFirst()
+	e.count(len(cues))
+	for _, encoded := range cues {
+		e.string(string(encoded))
+	}
 }
 
 func (s *shadow) decode(d *decoder, u *upgrades, seed uint64) {
 	if !release.OnlyNewFailuresCount.At(u.level) {
 		return
 	}
-	s.of, s.paidAt, s.spoilt = d.uint32(), d.int64(), d.flag()
+	s.of, s.fuel, s.partial = d.uint32(), d.int64(), d.flag()
 	sum := d.sum()
 	if s.of != 0 {
 		for range d.count() {
 			s.put(table.Record{Key: d.bytes(), Value: d.bytes(), Layout: d.uint32()}, d.flag(), seed)
 		}
+		for range d.count() {
+			s.postpone(bytes.Clone(d.bytes()), seed)
+		}
 	}
-	d.require(s.sum == sum && int(s.of) < len(u.versions))
+	d.require(s.sum.Plus(s.deferred.sum()) == sum && int(s.of) < len(u.versions))
 }
 
-// intact hashes every entry afresh.
+// intact hashes it all afresh.
 func (s *shadow) intact(seed uint64) bool {
 	var sum table.Sum
 	for _, h := range s.root.appendAll(nil) {
 		sum = sum.Plus(h.sum(seed))
 	}
-	return sum == s.sum
+	var again *deferred
+	for _, encoded := range s.deferred.oldestFirst() {
+		again = again.with(encoded, seed)
+	}
+	return sum == s.sum && again.sum() == s.deferred.sum()
 }

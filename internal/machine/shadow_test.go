@@ -26,7 +26,9 @@ type plans struct {
 	wasm []byte
 }
 
-func startPlans(t *testing.T) plans {
+func startPlans(t *testing.T) plans { return startPlansAt(t, release.Highest) }
+
+func startPlansAt(t *testing.T, level int) plans {
 	if testing.Short() {
 		t.Skip("the short tests are for the race detector, and this has one goroutine")
 	}
@@ -34,7 +36,7 @@ func startPlans(t *testing.T) plans {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: wasm}, Options{})
+	m := start(t, Genesis{Voters: 1, Level: level, Module: wasm}, Options{})
 	t.Cleanup(m.Close)
 	return plans{m, t, wasm}
 }
@@ -76,13 +78,13 @@ func (p plans) choose(key string, plan int) {
 
 func (p plans) promote() { apply(p.t, p.Machine, Command{Kind: Job, JobID: "1", Name: "promote"}) }
 
-func TestAnOldFlawIsExcusedThoughTheShadowIsNotWhole(t *testing.T) {
+func TestAnOldFlawIsExcusedAfterAJobOrManyWrites(t *testing.T) {
 	for name, meanwhile := range map[string]func(plans){
-		"many writes":                        func(p plans) { p.choose("a", 2); p.rush(110_000, "rent", `"plan": 0`) },
-		"a write that the shadow has missed": func(p plans) { p.rush(10_000, "rent", `"plan": 0`); p.choose("a", 2) },
-		"a job that runs":                    plans.promote,
-		"a job that has ended":               func(p plans) { p.promote(); apply(p.t, p.Machine, Command{Kind: Sweep}) },
-		"a job and another upgrade":          func(p plans) { p.promote(); p.upgrade("x") },
+		"many writes":               func(p plans) { p.choose("a", 2); p.rush(110_000, "rent", `"plan": 0`) },
+		"a write in a rush":         func(p plans) { p.rush(10_000, "rent", `"plan": 0`); p.choose("a", 2) },
+		"a job that runs":           plans.promote,
+		"a job that has ended":      func(p plans) { p.promote(); apply(p.t, p.Machine, Command{Kind: Sweep}) },
+		"a job and another upgrade": func(p plans) { p.promote(); p.upgrade("x") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := startPlans(t)
@@ -105,17 +107,67 @@ func TestASpoiltRowCountsAfterAJob(t *testing.T) {
 	}
 }
 
-func TestTheShadowFollowsFewOfABusyClustersWrites(t *testing.T) {
-	const keys = 30_000
+func TestNoWriteRunsTwiceUntilACallFailsUnderBothVersions(t *testing.T) {
+	const writes = 10_000
 	p := startPlans(t)
 	p.upgrade("u")
-	p.rush(keys, "choose", `"plan": 1`)
-	if followed := len(p.shadow.root.appendAll(nil)); followed > keys/3 {
-		t.Errorf("it followed %d writes of %d", followed, keys)
+	p.rush(writes, "choose", `"plan": 1`)
+	if waiting := len(p.shadow.deferred.oldestFirst()); waiting != writes {
+		t.Errorf("the shadow has followed %d writes", writes-waiting)
 	}
-	receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "0", "parts": 1}`))
-	if p.outlasts(fmt.Sprint(keys - 1)) {
-		t.Error("the shadow has shown one spoilt row, and those that it has missed were still excused")
+	p.Machine = restore(t, save(t, p.Snapshot()), p.options)
+	defer p.Close()
+	if p.outlasts(fmt.Sprint(writes - 1)) {
+		t.Error("a spoilt row was excused")
+	}
+}
+
+// The charge fails on a blank row too.
+func TestARushOfWritesClearsNoSpoiltRow(t *testing.T) {
+	p := startPlans(t)
+	p.upgrade("z")
+	var writes []Command
+	for i := range 20_000 {
+		writes = append(writes, call(t, p.Machine, "choose", `{"key": "%d"}`, i%101))
+	}
+	apply(t, p.Machine, writes...)
+	if p.rush(101, "charge", `"parts": 2`); p.Catalog().Active().Number == 2 {
+		t.Error("the version has stayed")
+	}
+}
+
+func TestOneSpoiltRowLeavesOtherFailuresExcused(t *testing.T) {
+	p := startPlans(t)
+	p.choose("old", 2)
+	p.upgrade("u")
+	p.choose("a", 1)
+	if receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": 1}`)); !p.outlasts("old") {
+		t.Error("an old flaw has counted")
+	}
+}
+
+func TestARaiseExcusesNoRowThatWasSpoiltBeforeIt(t *testing.T) {
+	p := startPlansAt(t, 4)
+	p.upgrade("z")
+	p.rush(101, "choose", `"plan": 1`)
+	apply(t, p.Machine, Command{Kind: RaiseLevel, Level: 5})
+	if p.rush(101, "charge", `"parts": 2`); p.Catalog().Active().Number == 2 {
+		t.Error("the version has stayed")
+	}
+}
+
+func TestAnOldFlawIsExcusedThoughTheShadowIsFull(t *testing.T) {
+	p := startPlans(t)
+	if known.Bug(t, "the sound version was rolled back") {
+		return
+	}
+	p.choose("a", 2)
+	p.upgrade("d")
+	for key := 0; key < mostShadowBytes/200 && !p.shadow.partial; key++ {
+		p.choose(fmt.Sprintf("%0200d", key), 1)
+	}
+	if !p.outlasts("a") {
+		t.Error("the sound version was rolled back")
 	}
 }
 

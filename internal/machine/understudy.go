@@ -2,7 +2,6 @@ package machine
 
 import (
 	"slices"
-	"time"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
@@ -11,16 +10,16 @@ import (
 )
 
 // A call that fails under every version may have met an old flaw, or a row that the new rules spoilt. To tell which, the proven
-// rules follow a probation's writes, in a shadow of the entries. Such a failure counts only on the shadow's evidence.
+// rules follow a probation's writes, in a shadow of the entries. If they fail the call there too, it would have failed with no upgrade.
 //
-// So the shadow may be a sample, as long as none of its entries is stale. Whatever writes a key, the shadow follows that or forgets the key.
+// Most probations meet no such call. So the shadow only keeps each entry as it was before its first write, and defers the commands.
 
 // These bound the shadow, whose work holds up every call. Changing them changes results.
 const (
-	mostShadowBytes = 4 << 20
-	shadowFuelTime  = 8                             // nanoseconds of logged time pay for one unit of its fuel
-	shadowCredit    = int64(160 * time.Millisecond) // it may work so far ahead of that time
-	shadeFuel       = 4000                          // for each entry that it stores, and one more for each byte
+	mostShadowBytes  = 32 << 20
+	mostDeferredFuel = 500_000_000          // from then on it follows each command at once
+	mostShadowFuel   = 2 * mostDeferredFuel // that it burns in one go
+	leastShadowFuel  = 4000                 // for a command or an entry
 )
 
 // castShadow gives the active version its shadow. One that follows unproven rules inherits theirs.
@@ -37,19 +36,21 @@ func (m *Machine) castShadow() {
 	default:
 		if active.Restores != 0 || c.unproven(&c.Versions[active.Number-2]) {
 			m.shadow = inherited
+			m.shadow.partial = inherited.partial || inherited.of == 0
 		}
-		m.shadow.of, m.shadow.spoilt = proven.Number, false
+		m.shadow.of = proven.Number
 	}
-}
-
-func (s *shadow) mayWork(now int64) bool {
-	return s.paidAt-now < shadowCredit && s.bytes < mostShadowBytes
 }
 
 // An understudy is the store of a call that runs in a shadow. It reads the entries that the shadow lacks from the state.
 type understudy struct {
 	*worker
 	shadow
+	burned int64
+}
+
+func (m *Machine) understudy() *understudy {
+	return &understudy{worker: m.workers[0], shadow: m.shadow}
 }
 
 func (s *understudy) Get(key []byte) (stored table.Record, found bool, number int) {
@@ -60,10 +61,10 @@ func (s *understudy) Get(key []byte) (stored table.Record, found bool, number in
 	return stored, found, len(s.tx.touched)
 }
 
-// Put forgets an entry that has stopped before the running pass, since it may be in an old layout.
+// Put loses an entry that has stopped before the running pass, since it may be in an old layout.
 func (s *understudy) Put(number int, value []byte, layout uint32) {
 	if key := s.tx.touched[number].key; s.upgrades.awaitsPass(layout) {
-		s.forget(key, s.seed)
+		s.lose(key)
 	} else {
 		s.store(table.Record{Key: key, Value: value, Layout: layout}, true)
 	}
@@ -72,70 +73,100 @@ func (s *understudy) Put(number int, value []byte, layout uint32) {
 func (s *understudy) Delete(number int) { s.store(table.Record{Key: s.tx.touched[number].key}, false) }
 
 func (s *understudy) store(r table.Record, exists bool) {
-	s.put(r, exists, s.seed)
-	s.pay(shadeFuel + int64(len(r.Value)))
+	if s.put(r, exists, s.seed); s.bytes > mostShadowBytes {
+		s.lose(r.Key)
+	}
 }
 
-func (s *understudy) pay(fuel int64) { s.paidAt = max(s.paidAt, s.m.time) + fuel*shadowFuelTime }
+// lose leaves no stale entry, which could blame a sound row.
+func (s *understudy) lose(key []byte) {
+	s.forget(key, s.seed)
+	s.partial = true
+}
 
 // shadowAfter returns the shadow that follows a call or a wake which is about to be stored. An error is the host's trouble.
-func (m *Machine) shadowAfter(o *order, e *execution) (shadow, error) {
-	next := m.shadow
-	if next.mayWork(m.time) {
-		s := &understudy{m.workers[0], next}
-		if followed, err := s.follow(o, e); followed || err != nil {
-			return s.shadow, err
-		}
-		next = s.shadow
-	}
-	for i := range e.accesses {
-		if a := &e.accesses[i]; a.Wrote() {
-			next.forget(a.Key(), m.seed)
-		}
-	}
-	return next, nil
-}
-
-// follow reports whether the proven rules got as far as the command did.
-func (s *understudy) follow(o *order, e *execution) (followed bool, err error) {
+func (m *Machine) shadowAfter(o *order, e *execution) (_ shadow, err error) {
+	s, now := m.understudy(), m.upgrades.now(o.time)
 	wrote := !e.wake && !e.readOnly && e.outcome == OK
 	for i := range e.accesses {
 		switch a := &e.accesses[i]; {
 		case !a.Wrote():
+			continue
 		case s.find(a.Key(), s.seed) == nil:
-			err = s.preserve(a.Before())
-		case !wrote:
-			err = s.keepUp(o, a.Key())
+			if err := s.preserve(a.Before()); err != nil {
+				return shadow{}, err
+			}
 		}
-		if err != nil {
-			return false, err
+		if !wrote { // lest more timers pile up than a call may run
+			s.owe(cue{instant: now, args: e.accesses[i].Key()}, e.fuel)
 		}
 	}
-	if !wrote {
-		return true, nil
+	if wrote {
+		s.owe(cue{now, o.method, o.by, o.args}, e.fuel)
 	}
-	if _, err := s.run(o); err != nil {
-		return false, err
+	if s.shadow.fuel > mostDeferredFuel || s.bytes > mostShadowBytes*3/4 {
+		err = s.catchUp()
 	}
-	s.end()
-	return !s.tx.retryable, nil
+	return s.shadow, err
 }
 
-func (s *understudy) end() {
+func (s *understudy) owe(c cue, fuel int64) {
+	s.postpone(c.encode(), s.seed)
+	s.shadow.fuel += max(fuel, leastShadowFuel)
+}
+
+// catchUp follows the deferred commands. The state still has each entry that they used and the shadow lacks, since nothing has written it.
+func (s *understudy) catchUp() error {
+	for _, encoded := range s.deferred.oldestFirst() {
+		if s.burned > mostShadowFuel {
+			s.shadow = shadow{of: s.of, fuel: s.shadow.fuel, partial: true}
+			return nil
+		}
+		s.bytes -= quotaBytes(nil, len(encoded))
+		if err := s.follow(decodeCue(encoded)); err != nil {
+			return err
+		}
+	}
+	s.deferred = nil
+	return nil
+}
+
+func (s *understudy) follow(c cue) (err error) {
+	s.standIn, s.asOf = s.of, c.version
+	defer func() { s.standIn, s.asOf = 0, 0 }()
+	o := &order{time: c.time}
+	if o.method, o.by, o.args = c.method, c.by, c.args; len(c.method) > 0 {
+		_, err = s.run(o)
+	} else {
+		s.tx.reset(s.worker, s, o, new(execution))
+		_, err = s.tx.touch(c.args)
+	}
+	if err != nil {
+		return err
+	}
 	s.tx.end(false)
-	s.pay(s.tx.fuel + s.spent)
+	s.burned += max(s.tx.fuel+s.spent, leastShadowFuel)
+	if s.tx.retryable { // The proven rules did not get as far as the call did.
+		for i := range s.tx.touched {
+			s.lose(s.tx.touched[i].key)
+		}
+	}
+	return nil
 }
 
-// shadowThroughPass returns the shadow after the job or the drop that has just begun. An error is the host's trouble.
+// shadowThroughPass returns the shadow after the job or the drop that has just begun, of which the workers have yet to hear.
+// An error is the host's trouble.
 func (m *Machine) shadowThroughPass() (shadow, error) {
-	s := &understudy{m.workers[0], shadow{of: m.shadow.of, spoilt: m.shadow.spoilt}}
-	s.standIn = s.of
+	s := m.understudy()
+	if err := s.catchUp(); err != nil {
+		return m.shadow, err
+	}
+	s.upgrades, s.standIn = m.upgrades, s.of
 	defer func() { s.standIn = 0 }()
-	for _, h := range m.shadow.sorted() {
-		if !s.mayWork(m.time) {
-			break
-		}
-		if err := s.preserve(h.stamped(s.upgrades.registry.Stamp-1), h.exists); err != nil {
+	for _, h := range s.sorted() {
+		if s.burned > mostShadowFuel {
+			s.lose(h.Key)
+		} else if err := s.preserve(h.stamped(s.upgrades.registry.Stamp-1), h.exists); err != nil {
 			return m.shadow, err
 		}
 	}
@@ -151,25 +182,14 @@ func (s *understudy) preserve(stored table.Record, exists bool) error {
 	if exists && s.upgrades.awaitsPass(stored.Layout) {
 		s.begin(s.upgrades)
 		done, err := s.settle(&s.swept, &stored, instant{})
-		if s.pay(s.spent); err != nil || done.stopped != nil {
+		if s.burned += max(s.spent, leastShadowFuel); err != nil || done.stopped != nil {
+			s.forget(stored.Key, s.seed)
 			return err
 		}
 		stored.Layout, stored.Value = s.swept.Encode(done.stamp, &s.encoded)
 		exists = !s.swept.Empty()
 	}
 	s.store(stored, exists)
-	return nil
-}
-
-// keepUp runs a key's due timers, as a command has done in the state, lest more pile up than a call may run.
-func (s *understudy) keepUp(o *order, key []byte) error {
-	s.standIn = s.of
-	defer func() { s.standIn = 0 }()
-	s.tx.reset(s.worker, s, o, new(execution))
-	if _, err := s.tx.touch(key); err != nil {
-		return err
-	}
-	s.end()
 	return nil
 }
 
@@ -199,9 +219,4 @@ func (s *understudy) lackedARow() bool {
 			return !has && !r.Tables[row.Table].List && r.hasTable(s.of, row.Table)
 		})
 	})
-}
-
-// missedAKey reports whether the latest run took an entry from the state, for want of its own.
-func (s *understudy) missedAKey() bool {
-	return slices.ContainsFunc(s.tx.touched, func(t touched) bool { return s.find(t.key, s.seed) == nil })
 }

@@ -6,14 +6,14 @@
 
 **Cause.** [The probation's shadow](../a-shadow-for-probation.md) ran each of the first 10,000 writes again, on the one goroutine that accepts them.
 
-**Fix.** The shadow has a budget of fuel, and follows a sample when that runs out.
+**Fix.** The shadow keeps those calls, and runs them only if one fails under both versions, or a job begins.
 The state machine alone, on two cores of a busy machine, applied 10,000 of Lanterna's initial requests, logged at that rate. Each figure is the median of seven runs:
 
 | | No probation | With one |
 |---|--:|--:|
 | Before | 55 ms | 143 ms |
-| After | 60 ms | 79 ms |
+| After | 63 ms | 85 ms |
 
-**Test.** `TestTheShadowFollowsFewOfABusyClustersWrites`.
+**Test.** `TestNoWriteRunsTwiceUntilACallFailsUnderBothVersions`.
 
-**Cost.** Rules that spoil only a few rows of a busy cluster may miss the sample.
+**Cost.** The first such failure holds up all calls while the shadow catches up: 93 ms at the end of that probation.
