@@ -57,7 +57,7 @@ func OpenReplay(snapshot io.Reader) (*Replay, error) {
 		return nil, fmt.Errorf("this is not a sound backup: %w", err)
 	}
 	r := &Replay{programs: newPrograms(), at: meta.Position, sealed: meta.Index}
-	if r.machine, err = machine.Restore(state, machine.Options{Loader: r.programs, Workers: workers(), Yield: yieldCore, TraceSteps: 1}); err != nil {
+	if r.machine, err = machine.Restore(state, machine.Options{Loader: r.programs, Workers: workers(), Yield: yieldCore, TraceSteps: 1, RecallBytes: recallBytes()}); err != nil {
 		r.programs.Keep(nil)
 		return nil, fmt.Errorf("the backup cannot be loaded: %w", err)
 	}
