@@ -42,7 +42,7 @@ func (s *shipper) open(ctx context.Context) (*Archive, error) {
 func checkRoom(serving []source) error {
 	for _, r := range serving {
 		if r.NoRoom != "" {
-			return refusal{fmt.Errorf("voter %s has no room for an archive: %s. None was begun. Enlarge its volume, or remove other files from it", r.Name, r.NoRoom)}
+			return refusal{fmt.Errorf("voter %s has no room for an archive: %s. None was begun. If its disk is short, enlarge that, or remove other files from it", r.Name, r.NoRoom)}
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"log/slog"
 	"path/filepath"
 	"strings"
@@ -66,4 +67,24 @@ func TestAnArchiverWithAReadersCredentialsSaysWhatToDoAndLosesNothing(t *testing
 	l.admit(t, archiversGrant)
 	l.archive(t, folder(t, l.dir), time.Hour, time.Hour)()
 	wantSound(t, l.dir, meanwhile)
+}
+
+// The replicas would keep no log for it.
+func TestANinthArchiveOfOneNameIsNotBegun(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	own, err := client.New(l.config)
+	must(t, err)
+	defer own.Close()
+	for _, place := range "abcdefgh" {
+		_, err := own.ReportArchive(t.Context(), "a1", client.ArchiveReport{Name: string(place), Time: 1})
+		must(t, err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	config := l.configFor(t, folder(t, l.dir), time.Hour, time.Hour)
+	config.Ready = func(uint64) { stop() }
+	if err := Run(ctx, config); err == nil || !strings.Contains(err.Error(), "8 archives") {
+		t.Errorf("it ended with %v", err)
+	}
 }
