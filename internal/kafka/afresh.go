@@ -87,7 +87,7 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 		t.note = new(note)
 		json.Unmarshal([]byte(text), t.note) // One that cannot be read still shows that there was a topic.
 	case err == nil:
-	case a.Reset || !a.Query.FromNow: // An operator may have to export from a cluster that has no majority.
+	case a.Reset || !a.Query.FromNow && !t.hadRecords: // An operator may have to export from a cluster that has no majority.
 		a.unanswered++
 	case retryable(err) || ctx.Err() != nil:
 		a.wait("no replica says whether the topic is new", err.Error())

@@ -152,3 +152,28 @@ func TestAFirstCursorThatCameSecondIsPassedOver(t *testing.T) {
 	must(t, b.runThrough(6))
 	b.wantBooked("h:1 h:2 h:3 h:4 h:5 h:6")
 }
+
+// lateNotebook cannot be reached at first.
+type lateNotebook struct {
+	notebook
+	failures int
+}
+
+func (n *lateNotebook) FindTopic(ctx context.Context, topic string) (string, bool, error) {
+	if n.failures--; n.failures >= 0 {
+		return "", false, &client.Error{Message: "no majority", Retryable: true}
+	}
+	return n.notebook.FindTopic(ctx, topic)
+}
+
+func TestATopicThatHasLostItsCursorWaitsForItsNote(t *testing.T) {
+	b, notes := newRig(t), notebook{}
+	source := feedOf("h", []feed.Write{{Index: 1, Time: began, Steps: []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}}})
+	must(t, b.runThrough(1, source, notes.use))
+	noted := notes["charges"]
+	must(t, b.broker.DeleteTopic("charges.cursor"))
+	must(t, b.runThrough(1, source, func(e *Exporter) { e.Notes = &lateNotebook{notes, 3} }))
+	if n := b.broker.PartitionInfo("charges", 0).HighWatermark; n != 4 || notes["charges"] != noted {
+		t.Errorf("the topic has %d records, and its note %s has become %s", n, noted, notes["charges"])
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -35,7 +36,9 @@ func (a *attempt) chain(records []*kgo.Record) {
 				kgo.RecordHeader{Key: followsAtHeader, Value: strconv.AppendInt(nil, before.Offset, 10)})
 			own.Offset = before.Offset + 1
 		}
-		latest[r.Partition] = own
+		if number, of, _ := strings.Cut(header(r, "piece"), "/"); number == of { // A line counts only once it is whole.
+			latest[r.Partition] = own
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
 )
 
@@ -390,4 +391,17 @@ func TestAWriteThatOvertakesAResendHidesNoEarlierOne(t *testing.T) {
 	must(t, b.client().ProduceSync(t.Context(), overtaking).FirstErr())
 	must(t, b.runThrough(12))
 	b.wantWrites(12)
+}
+
+// A line has passed the check only with all its pieces, so none of those may follow the line itself.
+func TestAllPiecesOfALineFollowTheLineBefore(t *testing.T) {
+	b, large := newRig(t), write(2, 2)
+	large.Reason, large.Keys = "too much", append(large.Keys, []byte(strings.Repeat("k", mostLineBytes)))
+	must(t, b.runThrough(3, feedOf("h", []feed.Write{write(1, 1), large, write(3, 3)})))
+	records := b.records(5)
+	for i, before := range []int{0, 0, 0, 3} {
+		if r := records[i+1]; header(r, "follows") != header(records[before], "order") {
+			t.Errorf("piece %q of write %s follows %s", header(r, "piece"), header(r, "id"), header(r, "follows"))
+		}
+	}
 }
