@@ -132,7 +132,8 @@ func (a *attempt) rewind(ctx context.Context) error {
 		}
 		if !found {
 			return fmt.Errorf("the brokers have lost writes that they had acknowledged: %s. No cursor from before that is left. "+
-				"Run this once with --reset, and with --after an index through which topic %s or its consumers have every write", lost.detail, a.Topic)
+				"Run this once with --reset, and with --after an index through which topic %s or its consumers have every write. "+
+				"If it was sent with other flags through index %d, give that run those, with --archive and --until %[3]d, and then reset to there with these", lost.detail, a.Topic, a.at.From)
 		}
 		a.Log.Error("the brokers have lost writes that they had acknowledged, so those are sent again",
 			"loss", lost.detail, "after", earlier.Through, "through", a.at.Through, "history", a.at.History)

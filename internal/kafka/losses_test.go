@@ -230,6 +230,10 @@ func TestALossFromBeforeARestoreNamesTheOldHistory(t *testing.T) {
 	if err := e.Run(t.Context()); err == nil || e.Behind().Through != 3 || e.Behind().History != "old" {
 		t.Errorf("it ended behind %v, with %v", e.Behind(), err)
 	}
+	// These are the two commands that it then prints.
+	must(t, b.runThrough(e.Behind().Through, ledger("old"), resetTo(e.Delivered().Through)))
+	must(t, b.runThrough(6, ledger("new"), resetTo(e.Behind().Through)))
+	b.wantBooked("old:1 old:2 old:3 new:4 new:5 new:6")
 }
 
 // To go back by itself, it would have to send the lost writes in another form.
@@ -245,6 +249,20 @@ func TestALossFromBeforeAChangeOfFlagsStopsTheExporter(t *testing.T) {
 	must(t, b.runThrough(15, quoted, resetTo(5)))
 	must(t, b.runThrough(16, quoted))
 	b.wantWrites(16)
+}
+
+func TestTheStepsAfterALossFromBeforeANarrowerFilterSendAllAgain(t *testing.T) {
+	b, writes := newRig(t), []feed.Write{write(1, 1), write(2, 2), write(3, 3), write(4, 4)}
+	source, narrow := feedOf("h", writes), func(e *Exporter) { e.Query.Methods = []string{writes[3].Method} }
+	must(t, b.runThrough(2, source))
+	must(t, b.runThrough(4, source, narrow, resetTo(2)))
+	b.setBackWrites(1)
+	if err := b.runThrough(4, source, narrow); err == nil || !strings.Contains(err.Error(), "other flags through index 2") {
+		t.Fatalf("it ended with %v", err)
+	}
+	must(t, b.runThrough(2, source, resetTo(0)))
+	must(t, b.runThrough(4, source, narrow, resetTo(2)))
+	b.wantBooked("h:1 h:2 h:4")
 }
 
 // The consumer has read repeats that the brokers then lose, and later writes take their offsets before it asks again.
