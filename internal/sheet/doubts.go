@@ -87,15 +87,16 @@ func (h *header) checkRemarks(lines []line) error {
 	if h.width > 1 {
 		return nil
 	}
-	numbers := slices.ContainsFunc(lines, func(l line) bool { return allDigits(strings.TrimPrefix(l.key, "+")) })
 	for _, l := range lines {
-		at := strings.IndexAny(l.key, otherSeparators)
-		if at >= 0 && !strings.Contains(l.written[0], `"`) && (strings.Contains(l.key, "\t") || numbers && strings.ContainsFunc(l.key[at:], unicode.IsLetter)) {
+		if strings.ContainsAny(l.key, otherSeparators) && !strings.Contains(l.written[0], `"`) && !compoundKey.MatchString(l.key) {
 			return fmt.Errorf("row %d: %.40q may be two cells, and the header has one; give the second column a heading, or put quotes around the key", l.number, l.key)
 		}
 	}
 	return nil
 }
+
+// compoundKey is the form of one such as uk|voice.
+var compoundKey = regexp.MustCompile(`^\pL[^;\s|]*(\|[^;\s|]+)+$`)
 
 // checkSums refuses a row that sums up those above it: one among the last, or one among keys of digits.
 func checkSums(lines []line) error {

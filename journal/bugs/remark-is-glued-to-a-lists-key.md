@@ -6,6 +6,8 @@
 
 **Cause.** The header shows the separator. One of a single cell shows none, so the file was read with commas. A tab after it counted as space.
 
-**Fix.** Under such a header, a key is refused if it has a tab outside quotes. So is one with a semicolon or a bar and then words, in a list that has plain numbers. An export puts quotes around such keys.
+**Fix.** Under such a header, a key is refused if it has a tab, a semicolon or a bar outside quotes, unless it has the form of `uk|voice`. An export puts quotes around such keys.
 
-**Test.** Six cases of `TestARowThatIsMeantOtherwiseIsRefused` fail without the fix.
+At first a semicolon counted only in a list that also had plain numbers. An independent test of that fix, by a model, noted that a spreadsheet pads every row, and so leaves none.
+
+**Test.** Eleven cases of `TestARowThatIsMeantOtherwiseIsRefused` fail without the fix.
