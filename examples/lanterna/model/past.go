@@ -13,7 +13,8 @@ type memory struct {
 	events       []Event
 	pastEvents   past
 	pastRequests past
-	foreign      spans  // in which a request may have run under another caller's name
+	foreign      spans // in which a request may have run under another caller's name
+	backlog      backlog
 	eventKept    uint32 // of the last event
 	brief        int64  // the highest date of the events that may have had a lower kept
 	undated      int64  // the highest date of the undated traces that pastEvents has dropped
@@ -38,7 +39,7 @@ type span struct{ from, to int64 }
 type spans []span
 
 func (m *memory) equal(n *memory) bool {
-	return m.eventKept == n.eventKept && m.brief == n.brief && m.undated == n.undated && slices.Equal(m.events, n.events) &&
+	return m.backlog == n.backlog && m.eventKept == n.eventKept && m.brief == n.brief && m.undated == n.undated && slices.Equal(m.events, n.events) &&
 		slices.Equal(m.foreign, n.foreign) && m.pastEvents.equal(n.pastEvents) && m.pastRequests.equal(n.pastRequests)
 }
 
