@@ -19,6 +19,7 @@ const vendorLanterna = 32473
 var (
 	requestType     = diameter.Define(0, avp.CCRequestType, diameter.Uint32)
 	requestNumber   = diameter.Define(0, avp.CCRequestNumber, diameter.Uint32)
+	subSession      = diameter.Define(0, avp.CCSubSessionID, diameter.Uint64)
 	requestedAction = diameter.Define(0, avp.RequestedAction, diameter.Uint32)
 	serviceContext  = diameter.Define(0, avp.ServiceContextID, diameter.Text)
 	eventTimestamp  = diameter.Define(0, avp.EventTimestamp, diameter.Uint32)
@@ -28,6 +29,14 @@ var (
 	subscription     = diameter.Define(0, avp.SubscriptionID, diameter.Grouped)
 	subscriptionType = diameter.Define(0, avp.SubscriptionIDType, diameter.Uint32)
 	subscriptionData = diameter.Define(0, avp.SubscriptionIDData, diameter.Text)
+
+	subscriptionExtension = diameter.Define(0, 659, diameter.Grouped)
+	// Its members, by the Subscription-Id-Type that each stands for.
+	extendedIDs = [...]diameter.Attribute{
+		e164:   diameter.Define(0, 660, diameter.Text),
+		imsi:   diameter.Define(0, 661, diameter.Text),
+		sipURI: diameter.Define(0, 662, diameter.Text),
+	}
 
 	multipleServices = diameter.Define(0, avp.MultipleServicesCreditControl, diameter.Grouped)
 	ratingGroup      = diameter.Define(0, avp.RatingGroup, diameter.Uint32)

@@ -137,7 +137,7 @@ func (r *Request) refusal(m *diameter.Message, besideServices int) *Answer {
 		return missing("CC-Request-Type", requestType.Number(uint64(Initial)))
 	case !avps.Has(requestNumber):
 		return missing("CC-Request-Number", requestNumber.Number(0))
-	case !avps.Has(subscription):
+	case !avps.Has(subscription) && !avps.Has(subscriptionExtension):
 		return missing("Subscription-Id", subscriber(sipURI, "sip:0"))
 	case r.Kind < Initial || r.Kind > Event:
 		return &Answer{Result: diam.InvalidAVPValue, Reason: "there is no such CC-Request-Type", failed: avps.Find(requestType)}
@@ -145,6 +145,11 @@ func (r *Request) refusal(m *diameter.Message, besideServices int) *Answer {
 		return &Answer{Result: diam.InvalidAVPValue, Reason: "an event may only ask for direct debiting", failed: avps.Find(requestedAction)}
 	case r.Network != "" && !IsCountryCode(r.Network[:min(3, len(r.Network))]):
 		return &Answer{Result: diam.InvalidAVPValue, Reason: "the 3GPP-SGSN-MCC-MNC must begin with three digits", failed: networkIn(avps)}
+	}
+	for v := range avps.All(subSession) {
+		if v.Number() != 0 { // It would end the grants of the others, and its termination the whole session.
+			return &Answer{Result: diam.AVPUnsupported, Reason: "sub-sessions are not supported: give each a Session-Id of its own", failed: v}
+		}
 	}
 	if extra := repeatedIn(avps); extra != nil {
 		return &Answer{Result: diam.AVPOccursTooManyTimes, Reason: "an AVP that may occur once is repeated", failed: extra}

@@ -38,18 +38,23 @@ func (r *Request) readSubscriber(avps diameter.AVPs) *Answer {
 
 // onlyID returns what the Subscription-Ids of one type say, and the first that says something else. It passes over those that read as "".
 func onlyID(avps diameter.AVPs, kind uint64, read func(data string) string) (id string, other diameter.AVP) {
-	for v := range avps.All(subscription) {
-		if its := v.Members().Find(subscriptionType); its == nil || its.Number() != kind {
-			continue
-		}
-		switch next := read(v.Members().Text(subscriptionData)); {
+	take := func(v diameter.AVP, data diameter.Attribute) {
+		switch next := read(v.Members().Text(data)); {
 		case id == "":
 			id = next
 		case next != "" && next != id:
-			return id, v
+			other = other.Or(v)
 		}
 	}
-	return id, nil
+	for v := range avps.All(subscription) {
+		if its := v.Members().Find(subscriptionType); its != nil && its.Number() == kind {
+			take(v, subscriptionData)
+		}
+	}
+	for v := range avps.All(subscriptionExtension) {
+		take(v, extendedIDs[kind])
+	}
+	return id, other
 }
 
 // visualSeparators may stand anywhere in a phone number (RFC 3966).

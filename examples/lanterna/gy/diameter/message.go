@@ -35,6 +35,7 @@ type Message struct {
 	AVP    AVPs
 	// DecodeErr is set if the message was read, and some AVP was malformed.
 	DecodeErr error
+	malformed AVP // stands for the first such one
 }
 
 // usualLength is room for most of the messages that are made here.
@@ -62,6 +63,9 @@ func (n Node) Answer(request *Message, result uint32) *Message {
 	m.Add(request.AVP.Find(SessionID), ResultCode.Number(uint64(result)), OriginHost.Text(n.Host), OriginRealm.Text(n.Realm))
 	for info := range request.AVP.All(ProxyInfo) {
 		m.Add(info)
+	}
+	if result == diam.InvalidAVPLenght {
+		m.Add(FailedAVP.Group(request.malformed))
 	}
 	return m
 }
@@ -125,6 +129,6 @@ func (r Reader) Read() (*Message, error) {
 	defer r.buffer.Discard(length)
 	*r.sieve = sieve{kept: r.sieve.kept[:0]}
 	r.sieve.sift(whole[diam.HeaderLength:], 0)
-	m := &Message{AVP: bytes.Clone(r.sieve.kept), DecodeErr: r.sieve.err}
+	m := &Message{AVP: bytes.Clone(r.sieve.kept), DecodeErr: r.sieve.err, malformed: r.sieve.malformed}
 	return m, m.Header.DecodeFromBytes(whole)
 }

@@ -13,15 +13,30 @@ var errMalformed = errors.New("an AVP has the wrong length, or is nested too dee
 // A sieve is the only code that reads a peer's AVPs. It keeps those whose attributes were defined, within groups too,
 // since most of a real request is of no use here. Whatever it is given, what it keeps is soundly framed and padded.
 type sieve struct {
-	kept []byte
-	err  error
+	kept      []byte
+	err       error
+	malformed AVP
+}
+
+// reject notes the first malformed AVP, by its header and a zero value (RFC 6733, section 7.1.5).
+func (s *sieve) reject(v AVP) {
+	if s.err != nil {
+		return
+	}
+	header := make(AVP, longHeader)
+	copy(header, v)
+	header = header[:header.headerLen()]
+	if kind := defined[header.id()]; kind == Uint32 || kind == Uint64 {
+		header = append(header, make([]byte, kind.size())...)
+	}
+	s.err, s.malformed = errMalformed, seal(header, 0)
 }
 
 func (s *sieve) sift(avps []byte, depth int) {
 	for len(avps) > 0 {
 		v := AVP(avps)
 		if len(v) < shortHeader || v.Len() < v.headerLen() || v.Len() > len(v) {
-			s.err = errMalformed // and nobody can tell where the next would begin
+			s.reject(v) // and nobody can tell where the next would begin
 			return
 		}
 		if kind, wanted := defined[v.id()]; wanted {
@@ -40,7 +55,7 @@ func (s *sieve) keep(v AVP, kind Type, depth int) {
 	case kind == Text || kind != Grouped && len(v.Data()) == kind.size():
 		s.kept = append(s.kept, v.Data()...)
 	default:
-		s.err = errMalformed // and it is kept empty
+		s.reject(v) // and it is kept empty
 	}
 	s.kept = seal(s.kept, start)
 }

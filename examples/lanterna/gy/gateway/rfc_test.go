@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+	"github.com/fiorix/go-diameter/v4/diam/avp"
+
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+)
+
+// The codes of RFC 8506, section 12.3.
+const subscriptionExtension, extendedE164, extendedIMSI = 659, 660, 661
+
+// RFC 6733, section 7.1.5.
+func TestARefusalNamesTheAVPThatFailed(t *testing.T) {
+	overlong := undated(credit.Update, credit.IMS, ada, u32(avp.OriginStateID, 1))
+	overlong[len(overlong)-5] = 200
+	for name, c := range map[string]struct {
+		wire           []byte
+		result, failed uint32
+	}{
+		"a short count":       {request(credit.Update, credit.IMS, ada, entry(group(avp.UsedServiceUnit, u32(avp.CCTotalOctets, 1)))), diam.InvalidAVPLenght, avp.CCTotalOctets},
+		"an AVP past the end": {overlong, diam.InvalidAVPLenght, avp.OriginStateID},
+		"a sub-session":       {request(credit.Update, credit.IMS, ada, u64(avp.CCSubSessionID, 0), u64(avp.CCSubSessionID, 2), wants(5)), diam.AVPUnsupported, avp.CCSubSessionID},
+		"a second subscriber": {request(credit.Event, credit.SMS, ada, group(subscriptionExtension, text(extendedE164, "45"))), diam.InvalidAVPValue, subscriptionExtension},
+	} {
+		m, err := decode(c.wire)
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		_, _, refusal := translate(m)
+		if refusal == nil || refusal.Result != c.result {
+			t.Errorf("%s got %+v, want %d", name, refusal, c.result)
+		} else if failed := refusal.Message(diameter.Node{}, m).AVP.Find(diameter.FailedAVP).Data(); len(failed) < 8 || binary.BigEndian.Uint32(failed) != c.failed {
+			t.Errorf("%s has the Failed-AVP %x, want AVP %d", name, failed, c.failed)
+		}
+	}
+}
+
+func TestASubscriberMayBeNamedInTheExtension(t *testing.T) {
+	imsi := group(subscriptionExtension, text(extendedIMSI, "001010000000001"))
+	for _, number := range []*diam.AVP{ada, group(subscriptionExtension, text(extendedE164, "44"))} {
+		m, err := decode(request(credit.Event, credit.SMS, number, imsi, u64(avp.CCSubSessionID, 0)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r, _, refusal := translate(m); refusal != nil || r.Subscriber != "44" || r.IMSI != "001010000000001" {
+			t.Errorf("got %q, %q and %+v", r.Subscriber, r.IMSI, refusal)
+		}
+	}
+}
