@@ -81,6 +81,14 @@ func (o *office) claim(tx tx, name, imsi string) {
 	}
 }
 
+// ownSince is the Since of an original SIM that is stored late. Another account may have had it meanwhile, and paid for its use.
+func (o *office) ownSince(tx tx, name, imsi string) int64 {
+	if last, found := o.holders.Get(tx.At(imsi)); found && last.Account != name {
+		return -seconds(tx.Now())
+	}
+	return 0
+}
+
 func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	var a account
 	record, err := o.find(tx.View, args.Account, &a)
@@ -88,8 +96,8 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 		return Swapped{}, err
 	}
 	previous, since := a.IMSI, a.now
-	if args.IMSI == previous {
-		since = 0
+	if args.IMSI == previous && validIMSI(previous) {
+		since = o.ownSince(tx, args.Account, previous)
 	}
 	switch s, err := o.findSIM(tx.View, args.IMSI); {
 	case err == errUnknownIMSI:
@@ -112,7 +120,9 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	}
 	a.IMSI = args.IMSI
 	tx.Put(args.Account, record)
-	o.claim(tx, args.Account, previous)
+	if _, err := o.findSIM(tx.View, previous); err == errUnknownIMSI {
+		o.sims.Put(tx.At(previous), &sim{Account: args.Account, Since: o.ownSince(tx, args.Account, previous)})
+	}
 	if s := o.simOf(tx.View, args.Account, previous); s != nil {
 		s.Retired = true
 		o.sims.Put(tx.At(previous), s)
@@ -161,6 +171,11 @@ func (o *office) creditControl(tx tx, args CreditRequest) (Credit, error) {
 		}
 		for i := range args.Services {
 			args.Services[i].Want = 0
+		}
+		// The next holder's time must begin after this date, which a fast clock puts in the future.
+		e, after := tx.At(args.IMSI), nanoseconds(int64(args.Made)+1)
+		if due := o.forgetting.Due(e); 0 < due && due < after {
+			o.forgetting.Set(e, after)
 		}
 	}
 	return o.serve(tx, record, &a, &args)

@@ -185,3 +185,39 @@ func TestADatedCopyIsNotChargedToWhoTakesItsIMSIBack(t *testing.T) {
 		book.Call("credit_control", event).OK(nil)
 	}
 }
+
+func TestARetiredSIMsLastReportIsNotChargedToTheNextHolder(t *testing.T) {
+	book := withAda(t, "v6", 1_000_000)
+	book.Call("open", `{"account": "bob"}`).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: someIMSI}).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: "001010000000002"}).OK(nil)
+	book.Advance(3570 * time.Second)
+	report := fromSIM("", someIMSI, "termination", 1, seconds(60, 0))
+	report.Made = uint32(book.Now().Unix() + 100)
+	book.Call("credit_control", report).OK(nil)
+	book.Advance(100 * time.Second)
+	book.Call("swap_sim", tariff.Swap{Account: "bob", IMSI: someIMSI}).Declined("imsi_taken")
+	book.Advance(time.Second)
+	book.Call("swap_sim", tariff.Swap{Account: "bob", IMSI: someIMSI}).OK(nil)
+	book.Call("credit_control", report).Declined("unknown_account")
+}
+
+// The owner registers it, or swaps it out.
+func TestTheOwnerOfAForgottenIMSIPaysForNoEarlierUse(t *testing.T) {
+	for _, keeps := range []bool{true, false} {
+		book := sdktest.Start(t, "../v5")
+		book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
+		book.Upgrade("../v6")
+		imsi := statement(book, "1").IMSI
+		book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).OK(nil)
+		report := fromSIM("", imsi, "termination", 1, seconds(60, 0))
+		report.Made = uint32(book.Now().Unix())
+		book.Call("credit_control", report).OK(nil)
+		book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: someIMSI}).OK(nil)
+		if book.Advance(time.Hour); !keeps {
+			imsi = "001010000000002"
+		}
+		book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: imsi}).OK(nil)
+		book.Call("credit_control", report).Declined("unknown_account")
+	}
+}
