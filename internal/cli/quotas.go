@@ -113,7 +113,11 @@ func (c *quotasCommand) allMembers(ctx context.Context) (roster, error) {
 		return nil, err
 	}
 	needEveryone(ctx)
-	return c.withAllObservers(ctx, config, voters)
+	_, members, err := withLearners(ctx, config, voters)
+	if err != nil {
+		return nil, err
+	}
+	return c.withAllObservers(ctx, config, members)
 }
 
 // fitting returns the largest quotas that fit every replica that answers, unless that would lower one below what it holds.

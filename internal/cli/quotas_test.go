@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -79,4 +80,22 @@ func TestFittingFillsNoQuota(t *testing.T) {
 	c, flags := besideAnObserver(t, 40*gib)
 	changeQuotas(t, c, quotasCommand{Records: 44 * gib, Receipts: gib, target: flags}, "", [2]int64{44, 1})
 	changeQuotas(t, c, quotasCommand{Fit: true, target: flags}, "records hold 40 GiB", [2]int64{44, 1})
+}
+
+func TestQuotasFitASmallerLearner(t *testing.T) {
+	c := servertest.StartCramped(t, map[string]int64{"a1": 1024 * gib}, "a")
+	claim := func(change func(*status.Status)) string {
+		return doctored{Backend: c.Replicas[0].Node, status: change}.serve(t)
+	}
+	learner := claim(func(s *status.Status) { s.Name, s.Memory = "a2", 62*gib })
+	voter := claim(func(s *status.Status) {
+		s.Voters.Members = append(slices.Clip(s.Voters.Members), voters.Member{Name: "a2", Site: "a", Client: learner, Peer: "127.0.0.1:1", Stage: voters.Learner})
+	})
+	file, path := c.File, filepath.Join(t.TempDir(), cluster.FileName)
+	file.Replicas = slices.Clone(file.Replicas)
+	file.Replicas[0].Client = voter
+	if err := file.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	changeQuotas(t, c, quotasCommand{Fit: true, target: target{Credentials: path, Timeout: time.Minute}}, "", [2]int64{39, 6})
 }

@@ -40,7 +40,7 @@ func (s *Server) unserved() *api.Refusal {
 // that is, since this replica may have slept through an override.
 func (s *Server) openFeed(ctx context.Context, from *conn, request *api.FeedRequest) (*readers.Reader, *api.Refusal) {
 	if request.History == "" {
-		if _, _, refusal := s.ping(ctx); refusal != nil {
+		if refusal := s.pingInTurn(ctx); refusal != nil {
 			return nil, refusal
 		}
 		if request.History = s.backend.History(); request.GetAfter() > 0 && s.backend.Status().Overridden {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"time"
 
 	"example.com/rulebook/api"
@@ -71,4 +72,40 @@ func (s *Server) mayUseLog(from *conn) bool {
 	}
 	now, next := int64(time.Since(s.began)), s.pingAt.Load()
 	return now >= next && s.pingAt.CompareAndSwap(next, now+int64(pingsOnFullDisks))
+}
+
+// A sharedPing is ordered once for all who came before that.
+type sharedPing struct {
+	done    chan struct{}
+	refusal *api.Refusal
+}
+
+// pingInTurn is ping for a reader, who needs no other room. On full disks it waits for a shared one, since callers that poll may take every ping of mayUseLog.
+func (s *Server) pingInTurn(ctx context.Context) *api.Refusal {
+	if _, _, refusal := s.ping(ctx); refusal.GetCode() != protocol.DiskFull {
+		return refusal
+	}
+	p := s.sharedPing.Load()
+	for ; p == nil; p = s.sharedPing.Load() {
+		if s.sharedPing.CompareAndSwap(nil, &sharedPing{done: make(chan struct{})}) {
+			time.AfterFunc(pingsOnFullDisks, s.orderSharedPing)
+		}
+	}
+	select {
+	case <-p.done:
+		return p.refusal
+	case <-ctx.Done():
+	case <-time.After(answerWithin):
+	}
+	return disksFull()
+}
+
+func (s *Server) orderSharedPing() {
+	p := s.sharedPing.Swap(nil)
+	s.backend.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(r machine.Receipt, err error) {
+		if refusal := refusalOf(&r, err); refusal != nil {
+			p.refusal = &api.Refusal{Code: refusal.Code, Message: refusal.Message, Retryable: true}
+		}
+		close(p.done)
+	})
 }
