@@ -11,3 +11,5 @@
 **Tests.** `rehearse_test.go` in `sdk/sdktest`.
 
 **Cost.** A test that upgrades to faulty rules on purpose, or drops a method that it has called, needs `Force`. Each upgrade replays the test's calls, and runs its timers 35 days ahead.
+
+An independent test, by a model, then found that the kit's repair shed old rows which the command's keeps. It now keeps them too, and `NoKeepOld` and `Discard` stand for those flags.

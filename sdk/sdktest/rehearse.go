@@ -15,7 +15,7 @@ import (
 const pastBytes = 8 << 20
 
 // rehearse makes the plan that `rulebook upgrade` would, from the test's records and calls.
-func (b *Book) rehearse(activate machine.Command) (*plan.Plan, error) {
+func (b *Book) rehearse(activate machine.Command, o options) (*plan.Plan, error) {
 	if err := b.checkHeld(); err != nil && !activate.Repair {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func (b *Book) rehearse(activate machine.Command) (*plan.Plan, error) {
 	}
 	account.Commands.Load = 0 // A test's calls have no rate.
 	found := plan.Judge([]*plan.Plan{account})
-	found.Guard(plan.Safeguards{KeepIfRoom: !activate.KeepOld})
+	found.Guard(plan.Safeguards{KeepIfRoom: !o.keepOld && !o.noKeepOld, Discard: o.discard})
 	return found, nil
 }
 

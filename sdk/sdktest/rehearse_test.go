@@ -1,10 +1,15 @@
 package sdktest
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/rulebook/internal/build"
 )
 
 func TestAnUpgradeThatAPlanWouldBlockIsRefused(t *testing.T) {
@@ -43,4 +48,29 @@ func TestOnlyARepairFollowsOneThatWasRolledBackOverTimers(t *testing.T) {
 		t.Errorf("an upgrade got %v", err)
 	}
 	book.must(book.Repair(dues + "dear"))
+}
+
+func TestOnlyARepairThatSaysSoShedsOldRows(t *testing.T) {
+	wasm, err := build.Module(t.Context(), "../../internal/machine/testdata/rules")
+	if err != nil {
+		t.Fatal(err)
+	}
+	variant := func(name string) string {
+		path := filepath.Join(t.TempDir(), name+".wasm")
+		if err := os.WriteFile(path, bytes.Replace(wasm, []byte("variant="+strings.Repeat("_", len(name))), []byte("variant="+name), 1), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	book, fourth := Start(t, variant("whole")), variant("fourth")
+	book.Call("set", `{"key": "a", "pad": 60000}`).OK(nil)
+	book.Upgrade(variant("fixed"))
+	book.Upgrade(variant("hundredths"))
+	book.must(book.Activate(fourth, KeepOld(), Force()))
+	if err := book.Repair(fourth); err == nil || !strings.HasPrefix(err.Error(), "records_stuck") {
+		t.Fatalf("a repair with no option got %v", err)
+	}
+	if err := book.Repair(fourth, NoKeepOld()); err != nil || book.Sweep() != nil {
+		t.Errorf("the key is still stuck, or %v", err)
+	}
 }

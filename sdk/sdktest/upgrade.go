@@ -16,6 +16,8 @@ type Option func(*options)
 type options struct {
 	sheets    build.Sheets
 	keepOld   bool
+	noKeepOld bool
+	discard   []string
 	force     bool
 	probation protocol.Terms
 	rises     []string
@@ -36,6 +38,16 @@ func Force() Option {
 // Set it to test rules that mend a wrong rewrite. See journal/steps-from-outside.md.
 func KeepOld() Option {
 	return func(o *options) { o.keepOld = true }
+}
+
+// NoKeepOld keeps no old rows, and accepts the fields that a conversion only changes. In a repair, it frees the keys that have no room for theirs.
+func NoKeepOld() Option {
+	return func(o *options) { o.noKeepOld = true }
+}
+
+// Discard names fields that a conversion may change, empty or remove, though no old row keeps their values.
+func Discard(fields ...string) Option {
+	return func(o *options) { o.discard = append(o.discard, fields...) }
 }
 
 // NoProbation keeps the new version however many calls fail or are declined. Without it, the previous rules return as they would in a cluster.
@@ -137,7 +149,10 @@ func (b *Book) activate(rules string, o options, repair bool) (err error) {
 		Kind: machine.Activate, Module: hash, Replaces: active.Number, Repair: repair, KeepOld: o.keepOld,
 		Probation: o.probation, Rises: machine.UsualRises(o.probation, strings.Join(o.rises, ",")),
 	}
-	plan, err := b.rehearse(activate)
+	if g := b.machine.Catalog().Migration; repair && !o.noKeepOld && g != nil && g.KeepOld {
+		activate.KeepOld = true
+	}
+	plan, err := b.rehearse(activate, o)
 	if err == nil && !o.force {
 		err = blocks(plan)
 	}
