@@ -140,6 +140,8 @@ type Job struct {
 	State     JobState        `json:"state"`
 	Stopped   bool            `json:"stopped,omitempty"` // by a repair that lacks the job, so the keys that it had yet to reach were skipped
 	Retry     bool            `json:"retry,omitempty"`   // of the keys for which the run before, with the same ID, failed
+	// FirstStopped says that the first run with its ID was Stopped. No retry reaches the keys that that one skipped.
+	FirstStopped bool `json:"first_stopped,omitempty"`
 	// Total counts the keys that there were at its start, with or without a row of its table. It has got past Done of them, and failed for Failed.
 	Total  uint64 `json:"total"`
 	Done   uint64 `json:"done"`

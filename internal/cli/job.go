@@ -103,10 +103,10 @@ func (c *jobCommand) follow(ctx context.Context, cluster *client.Client, id stri
 	if err != nil {
 		return partlyDone{fmt.Errorf("%w. The job has started, and the cluster carries on with it: see `rulebook job`", err)}
 	}
-	if err := out.result(job, func(w io.Writer) { showJob(w, &job) }); err != nil || job.Failed == 0 && !job.Stopped {
+	if err := out.result(job, func(w io.Writer) { showJob(w, &job) }); err != nil || job.Failed == 0 && !job.Stopped && !job.FirstStopped {
 		return err
 	}
-	if job.Stopped {
+	if job.Stopped || job.Failed == 0 {
 		return errors.New("a repair stopped the job, so the keys that it had yet to reach were skipped. The feed has those on which it ran")
 	}
 	return fmt.Errorf("the job failed for %s, and changed nothing there. The feed has each as a failed step, job:%s. "+

@@ -140,6 +140,7 @@ func (c *Catalog) DescribeJob(j *JobRun) status.Job {
 		ID: j.ID, Name: j.Name, Args: args, By: j.By, Version: j.Version, Index: j.Index, StartedAt: time.Unix(0, j.StartedAt).UTC(),
 		State: status.JobDone, Stopped: j.Stopped, Retry: j.Retry, Total: j.Total, Done: j.Total, Failed: j.Failed,
 	}
+	job.FirstStopped = j.Retry && int(j.mark-1) < len(c.Jobs) && c.Jobs[j.mark-1].Stopped
 	if g := c.Migration; j.EndedAt == 0 {
 		job.State, job.Done, job.Failed = status.JobRunning, g.Total-g.Left, g.Failed
 		if !c.Sweeping() {

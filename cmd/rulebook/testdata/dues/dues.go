@@ -102,9 +102,19 @@ func Conversion(failOn string) sdk.Part {
 
 // Register registers the rules, with more parts.
 func Register(label string, layout uint32, more ...sdk.Part) {
+	RegisterWithoutTheJob(label, layout, append([]sdk.Part{Gift(gift)}, more...)...)
+}
+
+// Gift is the job, with some code.
+func Gift(run func(sdk.Entry, Amount)) sdk.Part {
+	return sdk.Job(members, "gift", "Gives every member an amount.", run)
+}
+
+// RegisterWithoutTheJob leaves that to its caller.
+func RegisterWithoutTheJob(label string, layout uint32, more ...sdk.Part) {
 	sdk.Register(sdk.Rules[Member]{
 		Name: "dues", Label: label, Layout: layout,
 		Methods: []sdk.Method[Member]{sdk.Write("join", "Makes members.", join), sdk.Write("issue", "Issues a card.", issue), sdk.Read("look", "Shows a member.", look)},
-		Parts:   append([]sdk.Part{cards, bills, billed, sdk.Job(members, "gift", "Gives every member an amount.", gift)}, more...),
+		Parts:   append([]sdk.Part{cards, bills, billed}, more...),
 	})
 }
