@@ -51,6 +51,9 @@ func (c *devCommand) Run(ctx context.Context, out *output) error {
 	if c.CancelSchedule && c.Restore == "" {
 		return errors.New("--cancel-schedule goes with --restore. In a cluster that runs, use `rulebook cancel`")
 	}
+	if c.Pause && c.Restore == "" {
+		return errors.New("--pause goes with --restore. In a cluster that runs, use `rulebook timers pause` and `rulebook migration pause`")
+	}
 	if c.chosen() && c.Restore == "" {
 		return errors.New("an index, a time or a version to go back to needs an archive: name one with --restore")
 	}

@@ -32,6 +32,9 @@ type restoring struct {
 	// CancelSchedule lets a restore undo an upgrade that was scheduled. It is off because calls would then run under the old rules after its time.
 	// Set it if that upgrade proved wrong, or was cancelled later. Its gain was not measured. See journal/bugs/backup-cannot-undo-a-scheduled-rewrite.md.
 	CancelSchedule bool `help:"Cancel any upgrade that is scheduled in the restored state. Otherwise it takes effect, at once if its time has passed."`
+	// Pause lets a restore undo a wrong timer, job or conversion. It is off because the steps of idle keys would then wait for an operator.
+	// Set it if you will repair their code first. Its gain was not measured. See journal/bugs/restore-runs-a-wrong-timer-again.md.
+	Pause bool `help:"Start with the timers, and any running migration or job, paused. Otherwise all that is due runs at once, before a repair can come."`
 }
 
 func (*restoreCommand) Help() string {
@@ -100,6 +103,10 @@ func (c *restoring) restore(ctx context.Context, out *output, place, dir string,
 	default:
 		out.say("Warning: an upgrade to %s is scheduled for %s, and takes effect at once if that has passed. If it proved wrong, or was cancelled later, restore again with --cancel-schedule.",
 			words.Title(s.Name, s.Label), api.Time(s.At).Format(time.RFC3339))
+	}
+	if c.Pause {
+		out.say("The timers wait for `rulebook timers resume`, and any migration or job for `rulebook migration resume`. A call still runs those of its keys.")
+		replay.Pause()
 	}
 	text, _ := json.Marshal(point) // plain data cannot fail
 	if err := durable.OS.WriteFile(filepath.Join(dir, cluster.RestoredFile), append(text, '\n'), 0o644); err != nil {

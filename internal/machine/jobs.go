@@ -157,3 +157,11 @@ func (m *Machine) pauseTimers(paused bool) {
 	u.setRegistry(r)
 	m.publish(u)
 }
+
+// PauseBackground pauses the timers and the sweep, for a restore. Like Refound, it takes no index.
+func (m *Machine) PauseBackground() {
+	m.pauseTimers(release.Entries.At(m.upgrades.level))
+	u := *m.upgrades
+	u.pause(true)
+	m.publish(u)
+}

@@ -66,3 +66,15 @@ func TestARestoreTakesNoIndexToCancelASchedule(t *testing.T) {
 		t.Errorf("it went from index %d to %d", before, m.Index())
 	}
 }
+
+func TestARestoreCanPauseTheSweep(t *testing.T) {
+	m := startBank(t)
+	apply(t, m, call(t, m, "set", `{"key": "a"}`))
+	apply(t, m, upgradeCommands(m, variant(t, "tenths"), nil)...)
+	m.PauseBackground()
+	loaded := restore(t, save(t, m.Snapshot()), m.options)
+	defer loaded.Close()
+	if c := loaded.Catalog(); c.Migration == nil || c.Sweeping() {
+		t.Errorf("the migration is %+v", c.Migration)
+	}
+}

@@ -242,6 +242,9 @@ func modulesInUse(c *machine.Catalog) []protocol.Hash {
 // CancelSchedule cancels the scheduled upgrade. No log leads to that state, so no more can be run after it.
 func (r *Replay) CancelSchedule() { r.machine.Unschedule() }
 
+// Pause pauses the timers and the sweep. Like CancelSchedule, it comes last.
+func (r *Replay) Pause() { r.machine.PauseBackground() }
+
 // WriteBackup writes the state as a snapshot's file.
 func (r *Replay) WriteBackup(w io.Writer) error { return r.WriteBackupFor(w, "") }
 
