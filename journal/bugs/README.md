@@ -29,6 +29,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An overshoot lets a top-up be granted twice](an-overshoot-lets-a-top-up-be-granted-twice.md)
 - [An overshoot takes an overtaken report's cover](an-overshoot-takes-an-overtaken-reports-cover.md)
 - [`--answers` could name the file of calls, and spoil it](answers-are-added-to-the-file-of-calls.md)
+- [An archive began while the smallest voter was down, and new records were then refused](archive-begins-without-the-small-voter.md)
 - [`feed --archive --until now` ended wherever a stalled archive did](archive-feed-ignores-until-now.md)
 - [An archive's feed gave a replaced result under the new history's name](archive-feed-names-a-replaced-result.md)
 - [Any name that may read the archive could raise a false alarm, and hold the log](archive-reports-are-taken-on-trust.md)
@@ -43,6 +44,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A running archiver did not notice that its archive had gone back](archiver-misses-an-earlier-copy.md)
 - [The archiver removed the only snapshot beyond a flaw](archiver-prunes-the-snapshot-beyond-a-flaw.md)
 - [The audit could not see an unknown call that was called refused](audit-misses-an-unknown-call-that-is-called-refused.md)
+- [A backup could not undo a scheduled rewrite](backup-cannot-undo-a-scheduled-rewrite.md)
 - [The first Ctrl-C did not stop a backup that was being verified](backup-ignores-an-interrupt.md)
 - [`backup` and `export` failed on one replica's fault, or hung on it, although the others could serve](backup-never-tries-another.md)
 - [`backup` and `export` waited for a follower whose disk hung](backup-waits-for-a-hung-disk.md)
@@ -103,6 +105,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A keyed call that waited for a frozen replica's handshake ran a second time](copy-waits-for-its-handshake.md)
 - [A copy with a long deadline runs twice, and no replica can prevent it](copy-with-a-long-deadline-runs-twice.md)
 - [The documented recovery from a failed change of layout spoilt the remaining records](corrected-rules-keep-the-bad-conversion.md)
+- [Credit expired although it had been used under release 1.3.0's v5](credit-expires-after-use-under-1.3.0.md)
 - [An undated report of a crowded-out session was not charged](crowded-out-session-reports-for-nothing.md)
 - [A cut-off replica gave a revoked caller the feed and every record](cut-off-replica-gives-records-to-revoked.md)
 - [A voter that lagged answered calls while it was cut off from every other voter](cut-off-voter-answers.md)
@@ -113,6 +116,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A dated request was charged twice across an upgrade, or a rise of `--keep-events`](dated-event-charged-twice.md)
 - [In two ways, a Diameter request with an Event-Timestamp was charged twice](dated-request-is-charged-twice.md)
 - [With the first name server dead, `status` and `backup` called every replica unreachable](dead-first-name-server-fails-status-and-backup.md)
+- [A voter that died while its disk was short kept new records refused for five minutes](dead-voters-disk-refuses-new-records.md)
 - [A stream's command with a deadline and no lifetime ran again, if a timely copy had a later deadline](deadline-alone-gets-no-grace.md)
 - [A leader that cannot hear may delay the election of the next](deaf-leader-delays-its-successor.md)
 - [A voter that was heard, but heard nobody, was never excused](deaf-voter-is-never-excused.md)
@@ -122,6 +126,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Four ways in which a replica misjudged its own disk](disk-guards-fail-open.md)
 - [A dry run passed a misspelt `--expect-rise`](dry-run-passes-a-misspelt-expect-rise.md)
 - [`upgrade --dry-run` passed upgrades that were then refused](dry-run-passes-a-refused-upgrade.md)
+- [A dry run said that an upgrade would go ahead, and the upgrade was then refused](dry-run-passes-what-a-replica-refuses.md)
 - [A row that an earlier upgrade kept left a record stuck for good](earlier-kept-row-leaves-a-record-stuck-for-good.md)
 - [Emptying a list left its kept rows](emptied-list-keeps-its-old-rows-and-a-mend-revives-them.md)
 - [With a site excused, a minority of empty disks stops the cluster for good](empty-disks-wait-for-an-excused-site.md)
@@ -137,6 +142,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a power cut, an excused voter that showed itself for a moment stopped the cluster](excused-voter-shows-up-after-a-power-cut.md)
 - [Expired receipts were freed by count, so their memory outgrew the quota](expired-receipts-outgrow-their-quota.md)
 - [An export did not mark the lines that rested on its own steps](export-does-not-mark-steps-that-it-ran.md)
+- [An exporter overwrote a topic's note that it could not read](exporter-overwrites-a-note-that-it-could-not-read.md)
 - [A failed probation paused an unrelated job](failed-probation-pauses-a-job.md)
 - [A failed save of the voters or the revoked names was not tried again](failed-save-counts-as-done.md)
 - [An archiver that kept failing removed every upload of the other](failing-archiver-deletes-the-others-snapshots.md)
@@ -162,6 +168,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A full memory refused resends and deletes, and let sweeps, modules and jobs through](full-memory-refuses-resends-and-not-sweeps.md)
 - [With the quota overdrawn, a key whose timer repeats could soon not be deleted](full-quota-locks-a-key-whose-timer-repeats.md)
 - [A full quota refused reads in a migration](full-quota-refuses-reads.md)
+- [The gateway ignored two of RFC 8506's ids, and sent 5014 with no Failed-AVP](gateway-ignores-ids-of-the-rfc.md)
 - [A gateway under a new name charged dated copies again](gateway-under-a-new-name-charges-a-dated-copy-again.md)
 - [Gateways under different names could disagree in silence](gateways-under-two-names-disagree.md)
 - [A founder gave up an era that another voter held, and the cluster did not recover from a later power cut](given-up-era-stops-the-cluster-after-a-power-cut.md)
@@ -197,10 +204,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [HTTP/1 requests with thousands of headers took ten times the memory budget](http1-headers-escape-the-budget.md)
 - [Over HTTP/2, the feed and the answers to calls overwrote each other](http2-feed-and-answers-share-a-buffer.md)
 - [HTTP/2 reset requests that HTTP/1.1 answers](http2-resets-where-http1-answers.md)
+- [A read of its log that hung froze the replica](hung-read-freezes-a-replica.md)
 - [An idle Go client that was away from its first choice kept the log growing](idle-client-away-from-home-keeps-pinging.md)
 - [A report of nothing leaves the other gateway's grant reserved](idle-report-leaves-a-stale-grant.md)
 - [After hundreds of jobs with long arguments, `rulebook job` failed for good](job-command-fails-for-good-after-hundreds-of-jobs.md)
 - [A job could not be finished for the keys where it had failed](job-never-returns-to-the-keys-that-it-failed-for.md)
+- [After a job or 100,000 writes, one caller could roll back a sound version](job-or-full-shadow-lets-one-caller-roll-back.md)
 - [A joined session bills on another group's terms](joined-session-bills-on-another-groups-terms.md)
 - [Joined usage with no grant lets money be granted twice](joined-usage-with-no-grant-lets-money-be-granted-twice.md)
 - [A joint report takes the cover of one that it has overtaken](joint-report-takes-an-overtaken-reports-cover.md)
@@ -224,6 +233,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A reset with a narrower filter lifted old writes, and all were booked twice](kafka-lifts-what-release-1.3.0-sent.md)
 - [The exporter made a lost topic again with too few partitions, and sent nothing more](kafka-makes-a-lost-topic-too-small.md)
 - [`kafka --after now` skipped the writes that were made while it waited for the brokers](kafka-now-moves-while-it-waits.md)
+- [After an override with a slow clock, `order` could still go down](kafka-order-goes-down-without-its-cursor.md)
 - [The exporter panicked when it was stopped while it read from the archive](kafka-panics-while-filling-from-the-archive.md)
 - [After an override, Kafka's documented consumer dropped the new history's writes](kafka-repeats-across-histories.md)
 - [The exporter sent a result that a `resolve` had replaced](kafka-sends-a-result-that-resolve-replaced.md)
@@ -275,9 +285,13 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A voter whose admission was lost exited as removed, with the only copy of answered commands](lost-admission-hides-lost-commands.md)
 - [`lost` listed a job or an upgrade only by its kind](lost-does-not-say-which-job-or-upgrade-was-lost.md)
 - [`lost` gave a call the index of a copy that was refused](lost-gives-a-refused-copys-index.md)
+- [The loss of a large line's last piece got past the consumers' check](lost-last-piece-evades-follows.md)
 - [Nothing showed that an archive's last segments had been deleted](lost-last-segments-go-unseen.md)
 - [`lost` listed a resend of a kept command, and left out a key that had run twice](lost-list-is-wrong-for-keys.md)
+- [`lost` listed a successor's resend as a lost call](lost-lists-a-successors-resend.md)
+- [`lost` left out an upgrade's probation, and gave a time that was too early](lost-omits-a-probation-and-gives-an-early-time.md)
 - [After an override had lost a raise of the level, every status hid that](lost-raise-cannot-be-repeated.md)
+- [Hundreds of connections full of sound calls starved a replica](many-connections-starve-a-replica.md)
 - [Margins hold paid usage after the termination](margins-hold-paid-usage-after-the-termination.md)
 - [`status --may-restart` approved a voter that every answer needed](may-restart-approves-a-needed-voter.md)
 - [`status` approved a restart during which every call got `disk_full`, and was content while they did](may-restart-approves-a-restart-that-brings-disk-full.md)
@@ -301,9 +315,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One fast event locked an account out under a new caller's name](new-name-locks-out-an-account-that-saw-a-fast-clock.md)
 - [A log in a newer format of Pebble was discarded as damaged](newer-pebble-format-counts-as-damage.md)
 - [A change of voters was refused for one that had just ended](next-change-planned-from-a-stale-list.md)
+- [The replicas ignored a name's ninth archive in silence](ninth-archive-is-ignored.md)
+- [Nobody was paged for a dead archive beside a live one, or for one with no snapshot](no-page-for-a-hidden-or-useless-archive.md)
 - [Two archives that were not being written paged nobody](no-page-for-an-archive-that-is-not-written.md)
 - [A version that made a method read-only was not rolled back](no-rollback-after-a-method-turns-read-only.md)
 - [Addresses of observers could make every greeting too large](observer-addresses-break-every-handshake.md)
+- [An observer said that it was ready while a majority's disks hung](observer-is-ready-while-a-majority-of-disks-hang.md)
 - [An observer whose disk hung filled its memory without bound](observer-with-a-hung-disk.md)
 - [Observers at more than six sites without a voter were never fed](observers-at-other-sites-are-never-fed.md)
 - [One observer's key made another answer `ok` for a call that never ran, or crashed it](observers-key-fakes-other-observers.md)
@@ -324,6 +341,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One batch that rewrote much of the state needed that much memory again](one-batch-holds-much-of-the-state.md)
 - [In a migration, one call of hostile rules can hold every replica for seconds](one-call-converts-for-seconds.md)
 - [One caller could have everybody's writes refused, and held the long quota for thirty days after it was revoked](one-caller-fills-the-receipts.md)
+- [Until it was revoked, one caller's receipts left the others an eighth of the quota](one-callers-receipts-leave-the-rest-an-eighth.md)
 - [In a cluster that had grown, one fast clock moved logged time for good](one-fast-clock-moves-the-time-and-a-key-pays-twice.md)
 - [After one answered ping, the archiver could wait with no state for its snapshots](one-ping-leaves-the-keeper-waiting.md)
 - [With a site of three lost, one reboot stops the cluster, although four sound voters are connected](one-reboot-stops-a-majority.md)
@@ -337,6 +355,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A power cut during an override stopped the cluster, even when every voter returned on its true disk](override-cut-short.md)
 - [An override from another operator's folder, or a restore, lost a revocation](override-from-another-folder-loses-a-revocation.md)
 - [An override let a revoked caller back in](override-lets-a-revoked-caller-back-in.md)
+- [An override ran a revoked operator's upgrade, and a revoked caller's calls](override-runs-a-revoked-operators-upgrade.md)
 - [A report that 65 requests had overtaken got 2001, and was not charged](overtaken-report-gets-2001-uncharged.md)
 - [Overwrites that compress worse filled every disk](overwrites-that-compress-worse-fill-every-disk.md)
 - [An archiver's own abandoned upload took the room of every later snapshot](own-abandoned-upload-blocks-every-snapshot.md)
@@ -347,10 +366,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Revocations that ran at the same time overwrote each other's notes](parallel-revocations-are-not-repeated-after-a-vouch.md)
 - [An override failed, or began a history every second, while one of its voters caught up](pardon-of-a-laggard.md)
 - [A process that stood still blamed its disk](pause-is-blamed-on-the-disk.md)
+- [After a pause, an archiver ended and logged nothing](paused-archiver-ends-without-a-word.md)
 - [A paused gateway answered 5012 to the very copy that it had charged](paused-gateway-denies-its-own-charge.md)
 - [An observer that had been paused gave a revoked caller the feed for another ten seconds](paused-observer-renews-its-lease.md)
 - [A paused migration's progress left out what calls had converted](paused-pass-shows-stale-progress.md)
 - [Two requests had the wrong permission, and no test asked](permissions-that-no-test-asked-about.md)
+- [On full disks, a caller that polled kept a new reader from the feed](pollers-keep-a-reader-from-the-feed.md)
 - [A pooled account cuts calls in the upgrade](pooled-account-cuts-calls-in-the-upgrade.md)
 - [A pooled account's session gets 4010 in the upgrade](pooled-session-gets-4010-in-the-upgrade.md)
 - [A power cut after init emptied the .gitignore that guards the keys](power-cut-after-init-lets-git-take-the-keys.md)
@@ -358,6 +379,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Replicas forgot an archive at a restart, and an unmounted one was begun again](power-cut-makes-a-gap-in-the-archive.md)
 - [Removing an excused voter ended its excusal, so a power cut at that moment waited for it for ever](power-cut-while-removing-the-excused.md)
 - [Four connected voters did not serve, because one of them had been silent for five seconds](price-of-an-excusal.md)
+- [Just after a change of prices, the p99 through Diameter was about 200 ms](probation-slows-calls-after-a-change-of-prices.md)
 - [A learner with a hung disk was promoted, which stopped the cluster](promotion-of-a-learner-with-a-hung-disk-stops-the-cluster.md)
 - [The leader gave a vote to a newcomer that had the log but no state, and the cluster stopped answering](promotion-of-a-loading-newcomer.md)
 - [A resend in another spelling was refused as `id_reused`](protobuf-zero-makes-a-resend-id-reused.md)
@@ -370,8 +392,10 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a `resolve`, a quiet cluster's archive could not be restored for minutes](quiet-archive-stays-behind-a-resolve.md)
 - [A quiet spell hid the present traffic from a rehearsal](quiet-spell-hides-the-traffic.md)
 - [The quotas can allow more than the machines' memory holds](quotas-above-the-memory.md)
+- [`quotas --fit` overlooked a smaller learner](quotas-fit-overlooks-a-learner.md)
 - [`rulebook quotas` showed a cut-off replica's figures as the cluster's](quotas-shows-a-cut-off-replicas-stale-figures.md)
 - [`level --raise` did not check archivers](raise-does-not-check-archivers.md)
+- [A raise during a probation excused the rows that had been spoilt before it](raise-excuses-spoilt-rows.md)
 - [A raise in mid-migration locked sound accounts, and then ran the code that had been repaired](raise-gives-repaired-timers-their-wrong-code-back.md)
 - [A raise passed over an archiver that the voters had only heard of](raise-ignores-an-archive-known-by-hearsay.md)
 - [`level --raise` and `quotas` passed over an observer that nobody fed](raise-passes-an-unfed-observer.md)
@@ -381,6 +405,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`lost` and `salvage` could cost a replica its log](reading-a-log-sets-it-aside.md)
 - [`/readyz` could say "serving" just after a stall, when the replica did not](ready-after-a-stall.md)
 - [From 32 GiB of receipts, the index led to the wrong places](receipt-references-wrap.md)
+- [A refused removal said both that nothing was changed and that it may have run](refusal-says-nothing-changed-and-may-have-run.md)
 - [A refused call kept the encoding of a lost history](refused-call-keeps-a-lost-encoding.md)
 - [Under `disk_full`, calls with a misspelt field went on filling the log, until a majority halted](refused-calls-fill-the-disks-until-voters-halt.md)
 - [An event that paid nothing got 2001](refused-event-gets-2001.md)
@@ -398,23 +423,27 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A rehearsal left out keys with many overdue timers](rehearsal-skips-keys-that-are-catching-up.md)
 - [After a rotation, a voter on a new machine had no proof of its promotion](reissued-voter-loses-its-promotion.md)
 - [A replica kept a revocation that an override had lost](rejoin-keeps-a-lost-revocation.md)
+- [A remark beside a number became part of its key, in a list with one heading](remark-is-glued-to-a-lists-key.md)
 - [Removing a voter beside a hung disk stopped the cluster](removal-beside-a-hung-disk-stops-the-cluster.md)
 - [A removal that was accepted just after a silent death stayed `leaving` for good](removal-stays-leaving-and-blocks-moves-and-upgrades.md)
 - [A founder that missed a removal renames the history](removed-voter-makes-a-founder-rename.md)
 - [A removed voter that knew only removed voters ran on for ever](removed-voter-runs-on.md)
 - [A removed voter's key made itself a voter's again, or stopped every voter](removed-voters-key-returns.md)
+- [Removing a stopped voter left a gap in an archive that was behind](removing-a-stopped-voter-leaves-a-gap.md)
 - [A renewal that fell due under v5 paid a later price](renewal-missed-under-v5-pays-a-later-price.md)
 - [A repair could not be rolled back by hand while its migration ran](repair-cannot-be-rolled-back.md)
 - [A repair emptied a field of large records for good, though nobody had named it](repair-destroys-a-field-of-large-records-unnamed.md)
 - [A repair put the conversion before overdue timers](repair-of-a-migration-drops-overdue-timers.md)
 - [A repair during a job swapped the job and a retried timer](repair-runs-a-job-and-a-timer-in-either-order.md)
 - [A repair lifted the pause of the sweep](repair-unpauses-the-sweep.md)
+- [A repair with neither flag shed old rows that `--keep-old` had asked for](repair-with-neither-flag-sheds-old-rows.md)
 - [A repair's plan said that the active rules refused calls that they answered](repairs-plan-misreports-the-active-rules.md)
 - [Below level 3, a repair that was run twice defeated its probation](repeated-repair-defeats-rollback.md)
 - [Running an upgrade twice made its rollback return to the same rules](repeated-upgrade-defeats-rollback.md)
 - [An upgrade that was run twice passed rules that declined every call](repeated-upgrade-passes-rules-that-decline-every-call.md)
 - [An upgrade that was run again succeeded while its migration ran, or was stuck](repeated-upgrade-returns-early.md)
 - [A report on one service did not draw on a grant that was made to several](report-on-part-of-a-grant-is-uncovered.md)
+- [With `--answers /dev/stdout > FILE`, the report overwrote the first answers](report-overwrites-answers-on-standard-output.md)
 - [A request that ran out of fuel lost its usage](request-out-of-fuel-loses-its-usage.md)
 - [A resend of a removed method was refused in its key's last minute](resend-refused-in-a-keys-last-minute.md)
 - [A call ran again when its application resent it under a new name](resend-under-a-new-name-runs-again.md)
@@ -423,14 +452,20 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The snapshot of a `resolve` that was overtaken passed as attested](resolve-overtaken-keeps-its-snapshot.md)
 - [A restart erased the only record of answered commands that an override lost](restart-forgets-the-dropped-commands.md)
 - [One restart of a voter that was short of disk lifted the ceiling for good, and that voter halted](restart-of-a-short-voter-lifts-the-disk-ceiling.md)
+- [A restarted voter kept all its log until the archiver reported](restarted-voter-keeps-all-its-log-for-an-archive.md)
 - [A replica that restarted often never trimmed its log](restarts-keep-the-log-for-ever.md)
 - [On slow cores, the drill's test of a restore hung](restore-drill-hangs-on-slow-cores.md)
 - [A restore let a scheduled upgrade lapse, and the cluster charged by the old rules](restore-drops-scheduled-upgrade.md)
 - [A restore left out the whole log if the archive's folder vanished while it loaded](restore-ends-early-in-silence.md)
+- [A restore forgot the answers of a file of calls](restore-forgets-a-files-answers.md)
+- [After a restore, a caller whose key had been replaced ran its calls again](restore-gives-the-caller-an-unrelated-name.md)
+- [A restore to before a wrong timer ran it again at once](restore-runs-a-wrong-timer-again.md)
 - [After a restore, a conversion's events came again with another time](restored-conversion-is-not-recognized-as-a-repeat.md)
 - [After a restore had cancelled a schedule, the feed could not be read from the restored index](restored-index-is-off-by-one.md)
 - [Resuming a migration rewrote the verdict of a version that had been rolled back](resume-rewrites-a-rolled-back-versions-verdict.md)
 - [A retired archive came back through a learner](retired-archive-returns-through-a-learner.md)
+- [A retired SIM's last report was charged again, to the IMSI's next holder](retired-sims-last-report-is-charged-again.md)
+- [A retry hid that a repair had stopped the job](retry-hides-that-a-job-was-stopped.md)
 - [A returning voter never caught up, because its own old log left no room for the snapshot](returning-voter-keeps-useless-log-and-never-catches-up.md)
 - [A voter that had slept kept dropping a newcomer at a reused address](reused-address-keeps-a-majority-apart.md)
 - [Another request under a used number got 2001, and was never charged](reused-number-gets-2001-and-is-never-charged.md)
@@ -438,17 +473,20 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`revoke` did not wait for a learner that was cut off](revoke-does-not-wait-for-a-learner.md)
 - [`revoke` did not wait for a voter that was cut off, and then removed](revoke-does-not-wait-for-a-removed-voter.md)
 - [`revoke` left out its alarm of void promotions if the replica stalled just then](revoke-omits-its-alarm-after-a-stall.md)
+- [A thief could have `revoke` sign a change of voters](revoke-signs-a-thiefs-order.md)
 - [A replica that reached nobody answered revoked archivers and observers](revoked-archivers-and-observers-are-answered.md)
 - [A revoked caller made a replica take 2.8 GB, with gRPC requests that it may not make](revoked-caller-escapes-the-budget-by-grpc.md)
 - [A revoked caller's receipts left the others an eighth of the quota for 25 hours](revoked-callers-receipts-shut-out-the-rest.md)
 - [A replica that reaches no voter still obeys a revoked name](revoked-name-at-a-replica-that-reaches-nobody.md)
 - [A majority did not serve once the operator who had promoted two of it was revoked](revoked-signer-stops-a-majority.md)
+- [Revoking an archiver released its archive's log, with no alarm](revoking-an-archiver-releases-its-log.md)
 - [A rewrite could grow the records to many times their quota, and its rehearsal passed](rewrite-outgrows-the-quota-unseen.md)
 - [A rewrite or a job could begin over timers that awaited a repair](rewrite-over-held-timers-runs-the-faulty-code.md)
 - [Moving a damaged last segment away made a gap in the archive](rewritten-last-segment-makes-a-gap.md)
 - [Two rival overrides drew the same era once in two million times](rival-overrides-share-an-era.md)
 - [A roll by the runbook lost the feed for a reader that was behind](roll-loses-the-feed.md)
 - [A roll from 1.3.0 refused writes on a nearly empty disk that had an archive](roll-refuses-writes-on-a-disk-with-an-archive.md)
+- [A rollback to release 1.3.0's v5 missed renewals, and refused reports by IMSI](rollback-to-the-v5-of-1.3.0.md)
 - [A rollback to v5 dropped the usage of sessions by IMSI](rollback-to-v5-drops-usage-of-imsi-sessions.md)
 - [After a rollback to v5, an active subscriber's credit expired](rollback-to-v5-lets-an-active-subscribers-credit-expire.md)
 - [The conversion of a repair that was rolled back went on rewriting records](rolled-back-repair-goes-on-converting.md)
@@ -470,6 +508,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`salvage` stopped at a damaged segment whose commands the survivor held](salvage-stops-at-a-flaw-that-it-could-pass.md)
 - [`salvage` named too late an index for what may be lost](salvage-understates-the-loss.md)
 - [The last writes of a salvaged file reached no reader](salvaged-tail-reaches-no-reader.md)
+- [A sampled shadow passed rules that spoilt every row, and rolled back a sound price](sampled-shadow-gives-wrong-verdicts.md)
 - [A schedule was refused for good, for a reason that did not matter or would pass](schedule-lapses-needlessly.md)
 - [A scheduled upgrade lapsed because the active version had failed its probation](schedule-lapses-unannounced.md)
 - [Calls ran the old version after the time of a scheduled upgrade](schedule-waits-past-its-time.md)
@@ -478,6 +517,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A scheduled rewrite removed a field that nobody had named](scheduled-rewrite-removes-a-field-unnamed.md)
 - [An idle archiver chained on to a segment that had been replaced](second-archiver-breaks-the-chain-after-a-rewrite.md)
 - [A call that began again was given its answers by position alone](second-attempt-of-a-call-is-replayed-by-position.md)
+- [A second node's stored events were refused after a long backlog](second-backlog-is-refused.md)
 - [A second caller pushed the disks' ceiling up, until every call got `disk_full`, and that did not end](second-caller-ratchets-the-disk-ceiling-until-disk-full.md)
 - [A second newcomer was admitted while a move waited for its learner](second-newcomer-is-admitted-in-mid-move.md)
 - [A second `vouch` passed over an observer of the first history](second-vouch-passes-over-an-observer.md)
@@ -487,6 +527,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A price file was keyed by its row numbers](sheet-is-keyed-by-the-wrong-column.md)
 - [A sheet refused the documented guard for zeros](sheet-refuses-the-documented-guard-for-zeros.md)
 - [A sheet's title was taken for its header](sheet-title-is-taken-for-the-header.md)
+- [New records were refused for want of disk, and nobody had been paged](short-disk-beside-an-archive-pages-nobody.md)
 - [A short disk refused the job that would have made room](short-disk-refuses-the-job-that-would-make-room.md)
 - [A cluster can have only 63 voters in its life](sixty-three-voters.md)
 - [A voter that had slept through a growth let two fast clocks of five move logged time](sleeping-voter-moves-the-time.md)
@@ -499,6 +540,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A voter that is slow to die is never excused](slow-death-is-never-excused.md)
 - [With slow disks the leader could never be removed, and that blocked every other change of voters](slow-disks-leader-cannot-leave.md)
 - [On a slow link, a reader of the feed dialled again and again, and fell behind](slow-feed-reader-falls-behind.md)
+- [`voters add` promoted a newcomer that had no room, and every new record was then refused](small-newcomer-stops-new-records.md)
 - [A restore used a snapshot that only its name tied to the archive](snapshot-does-not-name-its-archive.md)
 - [Once four clocks had been ahead, no replica wrote a snapshot or trimmed its log](snapshots-stop-after-wrong-clocks.md)
 - [A sheet with a free row was refused for a decimal comma](sound-sheet-with-a-free-row-is-refused.md)
@@ -526,12 +568,14 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A stranger made a replica take several times its budget, in unfinished handshakes](strangers-handshakes-escape-the-budget.md)
 - [A stranger with no credentials kept voters at different sites from connecting](strangers-keep-voters-apart.md)
 - [A change of voters that lost its new majority was blamed on restarts](stuck-change-of-voters-is-blamed-on-restarts.md)
+- [A stuck key with over 64 KiB of old rows could not be replaced](stuck-key-with-many-old-rows-cannot-be-replaced.md)
 - [`swap_sim` gave away another subscriber's IMSI](swap-sim-takes-another-subscribers-imsi.md)
 - [A swapped SIM still spent if its number was sent too](swapped-sim-still-spends-if-the-number-is-sent-too.md)
 - [A sweep that short disks paused stayed paused once there was room](sweep-awaits-room-after-a-quota-returns.md)
 - [An account that took its IMSI back paid for another's call](taken-back-imsi-charges-its-owner-for-anothers-call.md)
 - [Terms that were changed during a rollback were forgotten at the next upgrade](terms-changed-during-a-rollback.md)
 - [The test kit accepted an upgrade that the cluster refused](test-kit-accepts-an-upgrade-that-the-cluster-refuses.md)
+- [The test kit accepted upgrades that a plan would block](test-kit-runs-no-rehearsal.md)
 - [Some fault tests asked for less than is promised](tests-that-asked-too-little.md)
 - [The frozen leader of an abandoned history halted the majority, if it thawed after their power cut](thawed-leader-of-an-abandoned-history-halts-the-majority.md)
 - [A replica that had been frozen gave a revoked caller records as it thawed](thawed-replica-gives-records-to-revoked.md)
@@ -542,6 +586,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The totals passed a returning table that lost its money, and blocked the sound one](totals-pass-a-returning-table-that-loses-its-money.md)
 - [A copy from a fast clock was declined as another request](true-copy-from-a-fast-clock-is-called-number-reused.md)
 - [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](two-archivers-race-with-retention.md)
+- [Two exporters began one topic in different forms, and a job's steps were booked twice](two-exporters-begin-a-topic-differently.md)
 - [Two different names in a JSON call reached the rules as one](two-names-in-json-become-one-account.md)
 - [An undated copy was charged to its SIM's next holder](undated-copy-follows-its-imsi.md)
 - [An undated event is forgotten at once after events from a fast clock](undated-event-is-forgotten-at-once.md)
@@ -556,6 +601,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An upgrade put off every expiry by a year](upgrade-from-130s-v6-voids-every-notice.md)
 - [An upgrade from release 1.3.0's v6 put off every notice](upgrade-puts-off-the-notices-of-1.3.0.md)
 - [A `usage` whose id equalled that of a session's reservations removed one in the tariff, and all in the model](usage-id-equals-a-sessions.md)
+- [In a UTF-16 file of calls, two names became one account](utf16-batch-merges-two-names.md)
 - [An override that had come to nothing changed the history's name when its founder returned](vain-override-changes-the-name.md)
 - [An archive's folder that went during a write was made again](vanishing-folder-is-made-again.md)
 - [`verify` checked no links between segments after a flaw](verify-checks-no-links-after-a-flaw.md)
