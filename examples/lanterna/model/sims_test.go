@@ -63,3 +63,16 @@ func TestV5KeepsGoingWhatV6Began(t *testing.T) {
 	a := s.account("a")
 	s.same([]int64{a.Renews, a.Dormant, s.account("b").Dormant}, []int64{noon + 31*day, noon + 367*day + 12*hour, 0})
 }
+
+func TestAnOldSIMStaysUntilTheDateOfItsLastReport(t *testing.T) {
+	s := newStory(t, "v3", "v6")
+	s.do(&ProvisionArgs{First: 1, Count: 1})
+	old := s.account("1").IMSI
+	s.do(call("initial", 0, "imsi:"+old, ""), &SwapSIMArgs{"1", "001001"})
+	s.wait(hour - 10)
+	s.do(dated(s.now+100, call("update", 1, "imsi:"+old, "")))
+	s.wait(100)
+	s.expect(&SwapSIMArgs{"a", old}, declined("imsi_taken", &SwapSIMReply{}))
+	s.wait(1)
+	s.do(&SwapSIMArgs{"a", old})
+}

@@ -57,6 +57,15 @@ func (all *sims) put(imsi string, s sim, forget int64) {
 	}
 }
 
+// keepBeyond puts off an IMSI's timer forget, if that is set, until after a date.
+func (all *sims) keepBeyond(imsi string, date int64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if due, set := all.forget[imsi]; set && due <= date {
+		all.forget[imsi] = date + 1
+	}
+}
+
 // withdraw removes an IMSI's SIM, whose account becomes the last holder.
 func (all *sims) withdraw(imsi string) {
 	s, _ := all.get(imsi)
