@@ -9,8 +9,8 @@ Rulebook withstands replicas that fail, and not replicas that lie. We went throu
 | A revoked observer | Answer clients that still dial its address | It must also hold that address. Clients would have to ask the voters, which observers exist to spare. An honest observer stops serving once it is revoked, and its clients leave |
 | A learner | Call in any name, and cause elections | A learner serves real clients in their own names, and can need an election in order to follow. It is a voter's key within minutes, and `docs/voters.md` says to guard it as one |
 | A learner | Lead a replica that was just vouched for | An override goes to the longest log, and a learner's may be the only one with the answered calls |
-| A voter, and a revoked operator | Have `revoke` sign a change of voters | Signing only what a majority lists would not help, since a voter's key can put any list in the state (`TestARevocationSignsNoOrderThatWasNeverGiven` does). That key can stop the cluster anyway |
-| A removed voter | Stop the cluster through a replica that has not heard of the removal | To that replica it is a voter, whose term it takes and passes on. A rotation ends the key |
+| A removed voter | Stop the cluster through a replica that has not heard of the removal | To that replica it is a voter, whose term it takes and passes on. A bound on each jump would not help, since many jumps reach any term. The others must take a higher era from that replica, since a `resolve` spreads that way. `docs/voters.md` says to rotate, which ends the key |
 
 Two things that we had listed were not so, or are closed. A client that is given an observer's address takes no list of voters from it, since it goes by the certificate's role (`TestAListOfVotersCountsOnlyWithAVotersCertificate`).
 And a replica's key can [no longer claim room among the receipts](bugs/permissions-that-no-test-asked-about.md) at the client port.
+Nor can a voter's key and an operator's [have `revoke` sign a change that has not happened](bugs/revoke-signs-a-thiefs-order.md).

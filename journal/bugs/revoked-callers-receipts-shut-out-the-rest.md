@@ -13,4 +13,4 @@ The excess counts for the guard on memory, and the ceiling goes by all that is h
 **Tests.** `TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked` and `TestAHoardGivesWayOnlyFromLevel5AndWithinTheCeiling` fail without the fix.
 
 **Cost.** Each such revocation lets the long-lived receipts take up to one quota more, for a day.
-Until the caller is revoked the others still have an eighth, since the machine cannot tell a hoarder from a carrier's one large caller. Short-lived receipts are left to expire, within six minutes.
+Until the caller was revoked the others still had an eighth, [which is now a half](one-callers-receipts-leave-the-rest-an-eighth.md). Short-lived receipts are left to expire, within six minutes.
