@@ -7,6 +7,7 @@
 **Cause.** A revocation made replicas forget the name's reports, so that [a false one](archive-reports-are-taken-on-trust.md) could be ended. But the usual reason to revoke an archiver is to replace its key.
 
 **Fix.** Only a retirement ends an archive. That of a revoked name keeps its log, and is an alarm until another name reports on it. `--retire` takes any place just as a replica lists it.
+An independent test of this fix found that the upgrade revived an archive which a revocation had ended under 1.3.0. So only one that this release has known before the revocation outlasts it.
 
 **Test.** `revoked-archiver.txtar`.
 
