@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 )
 
 // PastNames is what a restored state knows of the old cluster's names.
@@ -26,7 +28,11 @@ func AvoidRevoked(dir string, f File, past PastNames) error {
 		return err
 	}
 	for _, role := range []Role{Operator, Caller} {
-		c, err := authority.Issue(f, past.heirOf(role), role)
+		name := past.heirOf(role)
+		if name == "" {
+			return os.RemoveAll(filepath.Join(dir, string(role)))
+		}
+		c, err := authority.Issue(f, name, role)
 		if err != nil {
 			return err
 		}
@@ -38,19 +44,22 @@ func AvoidRevoked(dir string, f File, past PastNames) error {
 }
 
 // heirOf returns the first free name among those of the form operator-2. But a caller must keep its idempotency keys,
-// so it succeeds the last of those names that has receipts.
+// so it succeeds the one of those names that has receipts. If several have, only the operator knows which is meant, and it returns "".
 func (past PastNames) heirOf(role Role) string {
-	name, used := string(role), string(role)
-	for n := 2; past.Revoked(name); n++ {
-		if name = fmt.Sprint(role, "-", n); past.HasReceipts(name) {
-			used = name
-		}
+	names := []string{string(role)}
+	for past.Revoked(names[len(names)-1]) {
+		names = append(names, fmt.Sprint(role, "-", len(names)+1))
 	}
 	if role != Caller || !past.Successors {
-		return name
+		return names[len(names)-1]
 	}
-	for past.Revoked(used) {
-		used = SuccessorOf(used)
+	used := slices.DeleteFunc(names, func(name string) bool { return !past.HasReceipts(name) })
+	if len(used) > 1 {
+		return ""
 	}
-	return used
+	heir := append(used, string(role))[0]
+	for past.Revoked(heir) {
+		heir = SuccessorOf(heir)
+	}
+	return heir
 }

@@ -18,7 +18,8 @@ func TestARestoredCallerKeepsItsKeys(t *testing.T) {
 		{"", "caller", true, "caller"},
 		{"caller caller+2", "caller", true, "caller+3"},
 		{"caller", "caller", false, "caller-2"},
-		{"caller", "caller caller-2", true, "caller-2"},
+		{"caller", "caller caller-2", true, ""},
+		{"caller", "caller-2", true, "caller-2"},
 		{"caller caller-2", "caller-2", true, "caller-2+2"},
 	} {
 		if got := (PastNames{among(c.revoked), among(c.withReceipts), c.successors}).heirOf(Caller); got != c.want {

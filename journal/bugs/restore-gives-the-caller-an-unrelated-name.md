@@ -7,6 +7,7 @@
 **Cause.** That choice of name is from before there were successors.
 
 **Fix.** From level 5 it issues a successor, and it always says when a name is not its folder's. If an earlier restore gave `caller-2`, and that has receipts, it goes on from that name.
+An independent test of this fix gave that name to another service. So if both names have receipts, it now issues neither, and says so.
 
 **Test.** `restore-after-a-new-key.txtar` and `TestARestoredCallerKeepsItsKeys`.
 
