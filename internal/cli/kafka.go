@@ -34,7 +34,7 @@ type kafkaCommand struct {
 	// Archive lets the exporter outlast an outage longer than the replicas' feed. It is off because it needs an archive, and a replica's memory.
 	// Set it wherever both exist. Its gain was not measured at full size. See journal/feed.md.
 	Archive string `placeholder:"PLACE" help:"Fill in from this archive whatever the replicas no longer have. That takes as much memory as a replica, while it lasts."`
-	// Until delivers what an exporter had not reached when its history ended. It is off because the exporter then reads no replica, and ends.
+	// Until delivers what an exporter had not reached when its history ended. It is off because the exporter then reads no replica's feed, and ends.
 	// Set it for one run, before a reset that would skip writes. Its gain was not measured. See journal/bugs/kafka-skips-its-backlog-after-a-restore.md.
 	Until uint64 `placeholder:"INDEX" help:"Send only from --archive, through this index, and end. It is for the writes that a restore or an override has kept, and for a salvage's FILE.feed."`
 	// Reset gets past a cursor that can no longer be followed. It is off because it skips or repeats writes.
@@ -83,7 +83,7 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 		archived := &archivedFeed{place: c.Archive, out: out}
 		defer archived.close()
 		if exporter.Source = archived.behind(reader); c.Until != 0 {
-			exporter.Source, exporter.Query.Until, exporter.Notes = archived.oneHistory, c.Until, nil
+			exporter.Source, exporter.Query.Until = archived.oneHistory, c.Until
 		}
 	}
 	err = exporter.Run(ctx)

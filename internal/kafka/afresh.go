@@ -33,7 +33,7 @@ type note struct {
 // keepNote tells the cluster of the topic, unless it has just tried to say the same. Writes go on whether or not that works.
 func (a *attempt) keepNote(ctx context.Context) {
 	text, _ := json.Marshal(note{a.at.From, a.at.Split, a.at.Lifts, a.spread}) // plain data cannot fail
-	if a.Notes == nil || a.began.History == "" || string(text) == a.noted {
+	if a.Notes == nil || a.began.History == "" || a.at.Split == splitUnknown || string(text) == a.noted {
 		return
 	}
 	a.noted = string(text)
@@ -57,19 +57,22 @@ func (e *Exporter) splitFrom(ctx context.Context) int64 {
 	ctx, cancel := context.WithTimeout(ctx, askWithin/6)
 	defer cancel()
 	text, raised, err := e.Notes.FindTopic(ctx, protocol.EarlierTopics)
-	if at, err := strconv.ParseInt(text, 10, 64); raised && err == nil {
-		return at + int64(2*inspectEvery)
-	}
 	if err != nil || e.Notes.NoteTopic(ctx, "", "") != nil { // The topic's own note must wait for its first cursor.
 		return 0
 	}
+	if at, err := strconv.ParseInt(text, 10, 64); raised && err == nil {
+		return at + int64(2*inspectEvery)
+	}
 	return 1
 }
+
+const noWordOnTopic = "no replica says whether the topic is new"
 
 // traces are what shows that a topic has been exported to, besides its cursors.
 type traces struct {
 	hadRecords bool
 	note       *note
+	unasked    bool // the cluster did not say whether it has a note
 }
 
 func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
@@ -89,8 +92,9 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 	case err == nil:
 	case a.Reset || !a.Query.FromNow && !t.hadRecords: // An operator may have to export from a cluster that has no majority.
 		a.unanswered++
+		t.unasked = true
 	case retryable(err) || ctx.Err() != nil:
-		a.wait("no replica says whether the topic is new", err.Error())
+		a.wait(noWordOnTopic, err.Error())
 		return t, errBeginAgain
 	default:
 		return t, err
@@ -109,6 +113,8 @@ func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
 	switch {
 	case t == traces{}:
 		a.at.Split = a.splitFrom(ctx)
+	case t.unasked:
+		a.at.Split = splitUnknown
 	case a.Reset:
 	case t.hadRecords && a.Query.FromNow:
 		return fmt.Errorf("topic %s has had records, but %s has no cursor, so beginning now may skip writes. "+
@@ -137,4 +143,18 @@ func (a *attempt) checkStillNew(ctx context.Context) error {
 		return nil
 	}
 	return a.lookAgain()
+}
+
+// splitUnknown is form.Split in a topic that began while the cluster could not say whether it was new. No line that could be split goes out meanwhile.
+const splitUnknown = -1
+
+// learnSplit asks the cluster again.
+func (a *attempt) learnSplit(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, askWithin/6)
+	defer cancel()
+	if text, _, err := a.Notes.FindTopic(ctx, a.Topic); err == nil {
+		var earlier note
+		json.Unmarshal([]byte(text), &earlier) // Without one that can be read, lines stay whole.
+		a.at.Split = earlier.Split
+	}
 }

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -175,5 +176,35 @@ func TestATopicThatHasLostItsCursorWaitsForItsNote(t *testing.T) {
 	must(t, b.runThrough(1, source, func(e *Exporter) { e.Notes = &lateNotebook{notes, 3} }))
 	if n := b.broker.PartitionInfo("charges", 0).HighWatermark; n != 4 || notes["charges"] != noted {
 		t.Errorf("the topic has %d records, and its note %s has become %s", n, noted, notes["charges"])
+	}
+}
+
+// Whole lines would pass for repeats of their first parts.
+func TestAJobsLineWaitsUntilTheClusterSaysHowALostTopicHadIt(t *testing.T) {
+	b, notes := newRig(t), notebook{}
+	source := feedOf("h", []feed.Write{write(1, 1), {Index: 2, Time: began.Add(time.Minute), Steps: []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}}})
+	must(t, b.runThrough(2, source, notes.use))
+	b.broker.Close()
+	b.boot(t.TempDir())
+	must(t, b.runThrough(1, source, resetTo(0), func(e *Exporter) { e.Notes = &lateNotebook{notes, 1000} }))
+	must(t, b.runThrough(2, source, func(e *Exporter) { e.Notes = &lateNotebook{notes, 3} }))
+	if n := b.broker.PartitionInfo("charges", 0).HighWatermark; n != 3 {
+		t.Errorf("the topic has %d records", n)
+	}
+}
+
+// observed is a notebook as an observer gives it.
+type observed struct{ notebook }
+
+func (observed) NoteTopic(context.Context, string, string) error {
+	return errors.New("only a voter takes that")
+}
+
+func TestATopicThatCannotBeNotedKeepsWholeLines(t *testing.T) {
+	b := newRig(t)
+	source := feedOf("h", []feed.Write{{Index: 1, Time: began, Steps: []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}}})
+	must(t, b.runThrough(1, source, func(e *Exporter) { e.Notes = observed{notebook{protocol.EarlierTopics: "1"}} }))
+	if n := b.broker.PartitionInfo("charges", 0).HighWatermark; n != 1 {
+		t.Errorf("the line came as %d records", n)
 	}
 }

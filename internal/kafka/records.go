@@ -88,6 +88,10 @@ func (c *encoder) addWrite(w *feed.Write) error {
 		}
 		steps[key] = append(steps[key], step)
 	}
+	if len(keys) > 1 && c.encoding.Split == splitUnknown {
+		c.wait(noWordOnTopic, "a job's steps must be sent as they were before, if the brokers have lost the topic. Let it reach the cluster, or one that was restored from that")
+		return errBeginAgain
+	}
 	for i, key := range keys {
 		part, number := *w, 0
 		if part.Steps = steps[key]; i > 0 {

@@ -45,6 +45,9 @@ func (a *attempt) prepare(ctx context.Context) error {
 		}
 		a.prepared = true
 	}
+	if a.at.Split == splitUnknown && a.Notes != nil {
+		a.learnSplit(ctx)
+	}
 	return a.rewind(ctx)
 }
 
