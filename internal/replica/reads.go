@@ -73,7 +73,8 @@ func (r *Replica) fetch(lo, hi uint64) {
 
 // inMemory returns a part of the log, or else leaves it unread.
 func (r *Replica) inMemory(u Unread) ([]consensus.Batch, Unread) {
-	if u.lo < r.ordered.Cached() {
+	if cached := r.ordered.Cached(); u.lo < cached {
+		u.hi = min(u.hi, cached) // the disk may lack the rest, or hold what has been replaced
 		return nil, u
 	}
 	return r.ordered.Batches(u.lo, u.hi, u.maxBytes), Unread{}

@@ -13,4 +13,6 @@ An archiver or an operator gets an error after ten seconds. The panic that used 
 
 **Tests.** `TestALeaderWhoseReadsHangGoesOnVotingAndHandsOver`, `TestAnObserverLeavesAParentWhoseReadsHang` and `TestReadersDoNotPileUpBehindAReadThatHangs`. Every simulation now fails if the loop reads the log.
 
+**A mistake.** At first an archiver's read asked the disk for batches up to the last released, which it may not have saved yet, and that halted the replica. Reading the change again found it. `TestAnArchiverReadsOldBatchesFromAReplicaWhoseDiskIsBehind` shows it.
+
 **Cost.** Up to 32 MiB while many replicas catch up. Uncommitted batches are no longer evicted, and Raft bounds those at 64 MiB.

@@ -75,3 +75,22 @@ func TestReadersDoNotPileUpBehindAReadThatHangs(t *testing.T) {
 		s.do("outcome answered")
 	})
 }
+
+// A replica releases batches that only others have saved.
+func TestAnArchiverReadsOldBatchesFromAReplicaWhoseDiskIsBehind(t *testing.T) {
+	withLogsOnDisk(t, func(s *story) {
+		h := s.machines[2]
+		after := must(h.boot.replica.ReadLog(0, consensus.Position{})).Last
+		s.do("pay 10")
+		s.do("stall-disk r2 5s")
+		s.do("pay 3")
+		s.do("wait 200ms")
+		part := h.boot.replica.ReadReleased(after)
+		if part.Released <= h.disk.last() {
+			t.Fatal("its disk is not behind")
+		}
+		if batches, err := s.readUnread(h, part.Unread); err != nil || batches[0].Index != after.Index+1 {
+			t.Errorf("it read %d batches: %v", len(batches), err)
+		}
+	})
+}
