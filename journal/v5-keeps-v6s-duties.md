@@ -10,4 +10,4 @@ Independent tests by a model found three harms in a rollback from v6 to v5: acti
 
 v5 now has the same parts as v6 but for the jobs, and none of the methods that fill them. Where v6 never ran, it differs only by one read of a timer in each payment.
 
-It costs v5 the format levels below 4, so tests that took it from level 1 now raise the level first. The stored v5 of release 1.3.0 cannot change, so the first two options are kept for it.
+It costs v5 the format levels below 4, so tests that took it from level 1 now raise the level first. The stored v5 of release 1.3.0 cannot change, so the first two options are kept for it, and [v6 does not follow it](bugs/rollback-to-the-v5-of-1.3.0.md).

@@ -8,6 +8,9 @@
 
 **Fix.** From v6, an account that has the timer `dormant` is known by that. The rest is open: rules have no other way to ask for a record without reading it. A smaller `count` works.
 
+**Tried since.** The largest arena that a host allows, 4 MiB, only moved the limit. Pools of 200 sessions and events take 37,500 fuel each to read, so a range of 24 then ran, and one of 28 ran out of fuel. With 1 MiB, 16 run and 20 do not.
+The cure is an import that asks whether a record exists. That is a new host level, and rules that linked it could not run at format level 4.
+
 **Test.** `TestARangeOfBusyAccountsIsEnrolledAndLeftAlone`. `TestARangeOfBusyAccountsIsLeftAloneBeforeV6` is expected to fail.
 
 **Cost.** One read of a timer for each account. Doing that for new ones too took `provision` to 99% of its fuel, so it asks only after one that existed.

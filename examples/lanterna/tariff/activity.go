@@ -7,6 +7,9 @@ import "example.com/rulebook/sdk"
 const (
 	year    = 365 * day
 	lowLine = 5_000_000 // a balance that falls below this many millionths is announced
+
+	// reprieve is a year for a use that no rules noted, and one by which the rollback may have outlasted the timer.
+	reprieve = 2 * year
 )
 
 // An activity is what a payment took from an account, and how it left that.
@@ -63,7 +66,7 @@ func (o *office) expire(e sdk.Entry) {
 	record, a := o.accountIn(e)
 	if !o.isUnused(e, &a, a.now) { // Taking credit late is better than taking it wrongly.
 		now := a.seen()
-		o.expireAt(e, midnight(max(a.now, a.ToppedUpAt, int64(a.Dated), now.Reserved)+year), now)
+		o.expireAt(e, midnight(max(a.now, a.ToppedUpAt, int64(a.Dated), now.Reserved)+reprieve), now)
 		return
 	}
 	o.seen.Delete(e)

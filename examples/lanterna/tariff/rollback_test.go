@@ -30,9 +30,9 @@ func TestATopUpDuringARollbackLastsAYear(t *testing.T) {
 		book := rolledBack(t, filepath.Join(release130(t), "v5"), 1_000_000, giveTenDays)
 		book.Advance(wait)
 		book.Call("topup", `{"account": "ada", "amount": 7000000}`).OK(nil)
-		ends := sdktest.Epoch.UTC().Add(max(wait, 10*day) + 366*day).Format(time.DateOnly)
+		ends := sdktest.Epoch.UTC().Add(max(wait, 10*day) + 731*day).Format(time.DateOnly)
 		book.Upgrade("../v6")
-		book.Advance(400 * day)
+		book.Advance(800 * day)
 		expectEvents(t, book, ends+" credit_expired 8000000 0")
 	}
 }
@@ -67,7 +67,7 @@ func outlastsHerNotice(t *testing.T, v5, method, args string) {
 	if book.Advance(365 * day); ada(book).Balance != before {
 		t.Errorf("her %d became %d within a year", before, ada(book).Balance)
 	}
-	if book.Advance(11 * day); ada(book).Balance != 0 {
+	if book.Advance(376 * day); ada(book).Balance != 0 {
 		t.Error("her credit never expires")
 	}
 }
@@ -142,7 +142,7 @@ func TestAChargeDuringARollbackWithinRelease130PutsOffTheExpiry(t *testing.T) {
 	book.Advance(300 * day)
 	book.Call("charge", `{"account": "ada", "service": "sms", "units": 1}`).OK(nil)
 	book.Upgrade("../v6")
-	expectExpiry(t, book, (65+365)*day)
+	expectExpiry(t, book, (65+730)*day)
 }
 
 func TestAnEventDuringARollbackWithinRelease130PutsOffANotice(t *testing.T) {
@@ -152,7 +152,7 @@ func TestAnEventDuringARollbackWithinRelease130PutsOffANotice(t *testing.T) {
 	book.Advance(day)
 	ask(book, "event", 1, 0, oneText).OK(nil)
 	book.Upgrade("../v6")
-	expectExpiry(t, book, (9+365)*day)
+	expectExpiry(t, book, (9+730)*day)
 }
 
 func TestAMissedRenewalShortensNoBundle(t *testing.T) {
@@ -172,5 +172,16 @@ func TestAFreshNoticeReplacesOneOfRelease130(t *testing.T) {
 		book.Upgrade("../v6")
 		giveTenDays(book)
 		expectExpiry(t, book, 10*day)
+	}
+}
+
+// The timer waits under that v5, and is not told how late it runs.
+func TestUseAfterTheTimerWasDueLastsAYearToo(t *testing.T) {
+	book := rolledBack(t, filepath.Join(release130(t), "v5"), 1_000_000, giveTenDays)
+	book.Advance(300 * day)
+	book.Call("charge", `{"account": "ada", "service": "sms", "units": 1}`).OK(nil)
+	book.Upgrade("../v5", sdktest.Force()) // The rehearsal would run the timer before that one call.
+	if book.Advance(364 * day); ada(book).Balance == 0 {
+		t.Error("her credit has expired within a year of a message")
 	}
 }
