@@ -38,7 +38,7 @@ func TestALossOfBothTopicsIsNotTakenForAFirstRun(t *testing.T) {
 	b.broker.Close()
 	b.boot(t.TempDir())
 	for _, place := range []func(*Exporter){now, func(e *Exporter) { e.Query.After = 5 }} {
-		if err := b.runThrough(20, notes.use, place); err == nil || !strings.Contains(err.Error(), "neither those nor a cursor") {
+		if err := b.runThrough(20, notes.use, place); err == nil || !strings.Contains(err.Error(), "neither those nor a cursor") || !strings.HasSuffix(err.Error(), "is above 0") {
 			t.Fatalf("it ended with %v", err)
 		}
 	}

@@ -122,7 +122,7 @@ func TestAFailedSaveOfTheArchivesIsTriedAgain(t *testing.T) {
 	}
 
 	// Another voter tells of an archive only once as new, so nothing prompts the second attempt.
-	told := replica.ArchiveReport{Name: "told", By: "archiver", Time: 1}
+	told := replica.ArchiveReport{Name: "told", By: "archiver", Time: 1, Lasting: true}
 	must(t, os.Mkdir(n.archives.path, 0o700)) // no file can replace a folder
 	must(t, n.ask(func() {
 		n.replica.ReportArchive(told)
@@ -134,7 +134,7 @@ func TestAFailedSaveOfTheArchivesIsTriedAgain(t *testing.T) {
 	wantSaved(told)
 
 	// An archiver's next report prompts it, though that has no news.
-	reported := replica.ArchiveReport{Name: "reported", By: "archiver", Time: 1}
+	reported := replica.ArchiveReport{Name: "reported", By: "archiver", Time: 1, Lasting: true}
 	must(t, os.Remove(n.archives.path))
 	must(t, os.Mkdir(n.archives.path, 0o700))
 	_, err := n.ReportArchive(reported)
