@@ -12,7 +12,9 @@ What is on the disk alone is final, so it can be read ahead in stretches that ne
 An archiver or an operator gets an error after ten seconds. The panic that used to unwind the library after a failed read is gone.
 
 **Tests.** `TestALeaderWhoseReadsHangGoesOnVotingAndHandsOver`, `TestAnObserverLeavesAParentWhoseReadsHang` and `TestReadersDoNotPileUpBehindAReadThatHangs`. Every simulation now fails if the loop reads the log.
+On real processes, `strace` delayed the leader's reads by 25 s while a voter was 150 MB behind. Release 1.3.0 then answered nothing at that replica. Now it raised its alarm, handed over, and answered.
 
-**A mistake.** At first an archiver's read asked the disk for batches up to the last released, which it may not have saved yet, and that halted the replica. Reading the change again found it. `TestAnArchiverReadsOldBatchesFromAReplicaWhoseDiskIsBehind` shows it.
+**Two mistakes.** At first an archiver's read asked the disk for batches up to the last released, which it may not have saved yet, and that halted the replica. Reading the change again found it. `TestAnArchiverReadsOldBatchesFromAReplicaWhoseDiskIsBehind` shows it.
+And a finished read prompted the library to send to every voter that was behind, which panicked if that was the leader itself. Seed 81 of `TestStormsAcrossARaise` found that, and `TestALeaderSendsWhatItHasFetchedOnlyToOthers` shows it.
 
 **Cost.** Up to 32 MiB while many replicas catch up. Uncommitted batches are no longer evicted, and Raft bounds those at 64 MiB.

@@ -98,7 +98,7 @@ func (n *Node) Fetched(lo uint64, entries []*raftpb.Entry) {
 	}
 	var waiting []uint64
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if p.RecentActive && !p.IsPaused() && p.Next >= lo && p.Next < lo+uint64(len(entries)) {
+		if id != uint64(n.cfg.Self) && p.RecentActive && !p.IsPaused() && p.Next >= lo && p.Next < lo+uint64(len(entries)) {
 			waiting = append(waiting, id)
 		}
 	})
