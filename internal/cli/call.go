@@ -127,14 +127,16 @@ func lead(code string) string {
 
 // jsonArguments checks an object from the command line, or reads one from standard input.
 func jsonArguments(given string) (json.RawMessage, error) {
-	arguments := []byte(given)
+	arguments, encoding := []byte(given), ""
 	if given == "-" {
+		var raw bytes.Buffer
 		var err error
-		if arguments, err = io.ReadAll(text.NewReader(os.Stdin)); err != nil {
+		if arguments, err = io.ReadAll(text.NewReader(io.TeeReader(os.Stdin, &raw))); err != nil {
 			return nil, err
 		}
+		encoding, _ = text.Encoding(bytes.NewReader(raw.Bytes())) // memory cannot fail
 	}
-	if err := text.Check(arguments); err != nil {
+	if err := cmp.Or(text.Check(arguments), text.CheckPairs(encoding, arguments)); err != nil {
 		return nil, fmt.Errorf("the text of the arguments %w", err)
 	}
 	if err := cmp.Or(text.Syntax(arguments), json.Unmarshal(arguments, new(map[string]json.RawMessage))); err != nil {

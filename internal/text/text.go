@@ -7,6 +7,7 @@ package text
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -91,6 +92,14 @@ func Check(b []byte) error {
 			return fmt.Errorf("holds the byte %#x, which is not UTF-8, as if its encoding were Windows-1252 or the like: %s", rest[0], advice)
 		}
 		rest = rest[size:]
+	}
+	return nil
+}
+
+// CheckPairs takes JSON that NewReader gave, which reads half of a surrogate pair as U+FFFD. Its message follows a name for the text.
+func CheckPairs(encoding string, json []byte) error {
+	if encoding == "UTF-16" && bytes.Contains(json, []byte("\uFFFD")) {
+		return errors.New(`holds half of a surrogate pair, or U+FFFD: mend it, or write \ufffd if you mean that`)
 	}
 	return nil
 }

@@ -6,8 +6,8 @@
 
 **Cause.** The decoder turns such a half into U+FFFD, before the check of JSON can see it.
 
-**Fix.** A line of such a file that holds U+FFFD is refused, before any is sent.
+**Fix.** A line of such a file that holds U+FFFD is refused, before any is sent. So are such arguments on standard input, which an independent test of the fix found.
 
-**Test.** `TestHalfASurrogatePairIsRefusedInUTF16`.
+**Test.** `TestHalfASurrogatePairIsRefusedInUTF16` and `TestHalfASurrogatePairIsRefusedOnStandardInput`.
 
 **Cost.** There, a U+FFFD that is meant must be written as `\ufffd`.

@@ -174,8 +174,8 @@ func (f *File) check(ctx context.Context, at client.Position, rules *client.Desc
 		if err != nil {
 			return err
 		}
-		if encoding == "UTF-16" && bytes.Contains(e.text, []byte("\uFFFD")) { // which is what such a half is read as
-			return fmt.Errorf(`line %d holds half of a surrogate pair, or U+FFFD: mend the text, or write \ufffd if you mean that`, e.line)
+		if err := text.CheckPairs(encoding, e.text); err != nil {
+			return fmt.Errorf("line %d %w", e.line, err)
 		}
 		name, args, err := f.parse(e)
 		if err != nil {
