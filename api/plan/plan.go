@@ -164,8 +164,10 @@ type Field struct {
 	Changed uint64 `json:"changed"`
 	// Emptied counts those of them in which a kept field had a value, and becomes zero or empty.
 	// Inside a list, it counts those in which fewer elements have a value there.
-	Emptied  uint64   `json:"emptied"`
-	Examples []Change `json:"examples"`
+	Emptied uint64 `json:"emptied"`
+	// DueAtOnce counts those of them in which a timer was still to come, and is due within a minute of the conversion.
+	DueAtOnce uint64   `json:"due_at_once,omitempty"`
+	Examples  []Change `json:"examples"`
 }
 
 // FieldKind says which layouts have a field.

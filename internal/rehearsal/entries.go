@@ -23,6 +23,7 @@ type entryComparer struct {
 	timers    []*timerComparer
 	pairs     []pair // of them all
 	old, next entry.Entry
+	atOnce    due // up to this, a timer counts as due at the conversion that lies between them; 0 if none does
 }
 
 type tableComparer struct {
@@ -75,7 +76,11 @@ func oneIf(holds bool) int {
 
 // passComparer compares an entry before and after the conversion or the job that is being rehearsed.
 func (j *job) passComparer() *entryComparer {
-	return newEntryComparer(j.supposed, j.catalog.Registry, j.supposed.Stamp-1)
+	c := newEntryComparer(j.supposed, j.catalog.Registry, j.supposed.Stamp-1)
+	if j.plan.Records.Converts && j.request.Job == "" {
+		c.atOnce = due(j.activated + int64(time.Minute))
+	}
+	return c
 }
 
 // newEntryComparer is for old entries that have some stamp, and only the tables and timers that were known then.
@@ -143,6 +148,7 @@ func (c *entryComparer) compare(key []byte, old, next table.Record, tallies []fi
 		if t.old != t.next {
 			same = false
 			tallies[t.pair].count(key, &c.pairs[t.pair])
+			tallies[t.pair].dueAtOnce += uint64(oneIf(t.next != 0 && t.next <= c.atOnce && c.atOnce < t.old))
 		}
 	}
 	return same, nil

@@ -118,6 +118,7 @@ func byName[T any](old, next []T, name func(*T) string) iter.Seq2[*T, *T] {
 type fieldTally struct {
 	emptied, altered changes
 	filled           uint64 // those of the altered in which there was no such row or timer
+	dueAtOnce        uint64 // and those in which a timer that was still to come is now due
 }
 
 type changes struct {
@@ -134,6 +135,7 @@ func addFields(sums, more []fieldTally) {
 		sums[i].emptied.add(&more[i].emptied)
 		sums[i].altered.add(&more[i].altered)
 		sums[i].filled += more[i].filled
+		sums[i].dueAtOnce += more[i].dueAtOnce
 	}
 }
 
@@ -239,7 +241,7 @@ func (c *comparer) report(tallies []fieldTally) (fields []plan.Field, more int) 
 	fields = []plan.Field{}
 	for i, t := range tallies {
 		p := c.pairs[i]
-		f := plan.Field{Name: p.name, Kind: plan.Kept, Changed: t.emptied.records + t.altered.records, Emptied: t.emptied.records}
+		f := plan.Field{Name: p.name, Kind: plan.Kept, Changed: t.emptied.records + t.altered.records, Emptied: t.emptied.records, DueAtOnce: t.dueAtOnce}
 		f.Examples = addExamples(addExamples([]plan.Change{}, t.emptied.examples), t.altered.examples)
 		switch {
 		case p.old == nil:
