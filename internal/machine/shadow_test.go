@@ -122,6 +122,20 @@ func TestNoWriteRunsTwiceUntilACallFailsUnderBothVersions(t *testing.T) {
 	}
 }
 
+func TestNoCallPaysForThousandsThatTheShadowHasDeferred(t *testing.T) {
+	p := startPlans(t)
+	if known.Bug(t, "one call ran .* others again") {
+		return
+	}
+	p.upgrade("d")
+	p.rush(9000, "choose", `"plan": 1`)
+	before := len(p.shadow.deferred.oldestFirst())
+	receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "0"}`))
+	if ran := before - len(p.shadow.deferred.oldestFirst()); ran > 1000 {
+		t.Errorf("one call ran %d others again", ran)
+	}
+}
+
 // The charge fails on a blank row too.
 func TestARushOfWritesClearsNoSpoiltRow(t *testing.T) {
 	p := startPlans(t)
