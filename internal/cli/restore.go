@@ -104,6 +104,9 @@ func (c *restoring) restore(ctx context.Context, out *output, place, dir string,
 		out.say("Warning: an upgrade to %s is scheduled for %s, and takes effect at once if that has passed. If it proved wrong, or was cancelled later, restore again with --cancel-schedule.",
 			words.Title(s.Name, s.Label), api.Time(s.At).Format(time.RFC3339))
 	}
+	if c.Pause && replay.Catalog().ScheduleConverts() {
+		return point, errors.New("a change of layout is scheduled, and its migration would run the timers in spite of --pause. Pass --cancel-schedule too, and upgrade again after the repair")
+	}
 	if c.Pause {
 		out.say("The timers wait for `rulebook timers resume`, and any migration or job for `rulebook migration resume`. A call still runs those of its keys.")
 		replay.Pause()

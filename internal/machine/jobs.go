@@ -115,12 +115,18 @@ func (m *Machine) dropTable(name string) {
 	m.beginPass(*m.upgrades, r, Migration{Kind: Dropping, Dropped: uint8(id)})
 }
 
+// ScheduleConverts reports whether a change of layout is scheduled to replace the active version.
+func (c *Catalog) ScheduleConverts() bool {
+	s := c.Schedule
+	return s.Pending() && (s.converts || s.Layout != c.upgrades.layout()) && s.Replaces == c.Active().Number
+}
+
 // passMayBegin refuses a job or a drop that would meet another pass, or would come between a schedule and its time.
 func (m *Machine) passMayBegin() bool {
 	switch s := m.upgrades.schedule; {
 	case m.upgrades.migration != nil:
 		m.refuseBehindPass()
-	case s.Pending() && (s.converts || s.Layout != m.upgrades.layout()) && s.Replaces == m.upgrades.active().Number:
+	case m.Catalog().ScheduleConverts():
 		m.refuseForNow(protocol.MigrationRunning, "%s %s is scheduled for %s, and changes a layout; try again once it has, or cancel it", s.Name, s.Label, rfc3339(s.At))
 	case m.Catalog().Holds(m.time):
 		m.receipt.refuseHeld()
