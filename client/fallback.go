@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -24,7 +26,37 @@ func (u *upgrade) checkFallback(ctx context.Context, active uint32) error {
 	if err := u.client.judgeFallback(ctx, active, u.module, "these rules"); err != nil {
 		return err
 	}
+	if err := u.checkUnproven(ctx, active); err != nil {
+		return err
+	}
 	return u.client.checkReturn(ctx, u.Module)
+}
+
+// checkUnproven looks behind each version that has yet to pass its probation, since that begins again if the version returns.
+func (u *upgrade) checkUnproven(ctx context.Context, active uint32) error {
+	if needs, _ := schema.FallbackIn(u.module); len(needs.Timers) == 0 || u.options.terms().Window == 0 {
+		return nil
+	}
+	versions, err := u.client.versions(ctx)
+	for n := active; err == nil && 0 < n && int(n) <= len(versions); {
+		if verdict := protocol.Verdict(versions[n-1].Probation.GetVerdict()); verdict != protocol.ProbationRunning && verdict != protocol.ProbationCutShort {
+			break
+		}
+		for versions[n-1].Restores != 0 {
+			n = versions[n-1].Restores
+		}
+		for module := versions[n-1].Module; n > 0 && versions[n-1].Module == module; {
+			n--
+		}
+		if n > 0 {
+			err = u.client.judgeFallback(ctx, n, u.module, "these rules")
+		}
+	}
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == CodeUnsafeFallback {
+		refusal.Message = fmt.Sprintf("these rules have timers that must go on after a rollback, and version %d is still on probation, so earlier rules that lack them could return. "+
+			"Wait until it has passed, as `rulebook status` shows", active)
+	}
+	return err
 }
 
 // checkReturn refuses a module that has been a version, if a later one needs timers that it lacks.

@@ -9,6 +9,8 @@
 **Fix.** A module may name timers that no rollback may stop, and v6 and v7 do. The Go client, and so the command line, refuses to put such a module right after rules that lack them, or to bring those back. It names the safe way.
 This release's v5 runs what the old one missed, at the right price. A probation is never held up, since the cluster knows nothing of this.
 
+An independent test by a model then brought the old v5 back by two failed probations in a row. So the version between must have passed its own.
+
 | Option | Why not |
 |---|---|
 | A key in the description | Release 1.3.0's replicas and clients refuse unknown keys |
