@@ -178,6 +178,10 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for _, a := range s.Archives {
 		out <- prometheus.MustNewConstMetric(troubleMetric, gauge, float64(flag(a.Trouble != "")), a.Name)
 	}
+	if len(s.Archives) == 0 { // so that a query finds the names, and not "no data"
+		out <- prometheus.MustNewConstMetric(behindMetric, gauge, 0, "")
+		out <- prometheus.MustNewConstMetric(troubleMetric, gauge, 0, "")
+	}
 	if s.Role == status.Observer {
 		return
 	}
