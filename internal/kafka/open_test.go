@@ -23,3 +23,20 @@ func TestATopicThatWasNeverNotedKeepsItsFormWhenItIsLost(t *testing.T) {
 		t.Errorf("the line came as %d record, and again as %d", first, n)
 	}
 }
+
+// Below level 5, only the topics know of a lift.
+func TestOrderRisesThoughBothTopicsAreLostWhileTimeLags(t *testing.T) {
+	if known.Bug(t, `the order went down`) {
+		return
+	}
+	b, later := newRig(t), feedOf("new", []feed.Write{write(1, 2), write(2, 3)})
+	must(t, b.runThrough(1, feedOf("old", []feed.Write{write(1, 60)})))
+	must(t, b.runThrough(1, later, resetTo(0)))
+	before := header(b.records(2)[1], "order")
+	b.broker.Close()
+	b.boot(t.TempDir())
+	must(t, b.runThrough(2, later, func(e *Exporter) { e.Query.After = 1 }))
+	if after := header(b.records(1)[0], "order"); after <= before {
+		t.Errorf("the order went down, from %s to %s", before, after)
+	}
+}

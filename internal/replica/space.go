@@ -99,9 +99,9 @@ func (r *voting) ceilingOfAbsent(held int64) (ceiling int64) {
 		p, reachable := r.roster.Peer(voter), r.roster.Reachable(voter)
 		switch unknownFor := r.loop.Elapsed() - p.DiskSeenAt; {
 		case voter == r.Self || p.NeedsNoCeiling || reachable && p.DiskSeenAt == p.ReportedAt || unknownFor >= ceilingOutlasts:
-		case unknownFor < ceilingHolds || reachable && p.LastDisk.Total == 0:
+		case unknownFor < ceilingHolds || p.LastDisk.Total == 0:
 			ceiling = lowerPart(ceiling, held)
-		case p.LastDisk.Total > 0:
+		default:
 			records, _, _ := status.Each(r.quotas())
 			unseen := int64(r.applier.Shown().Usage.Size()) - p.LastDisk.State
 			ceiling = lowerPart(ceiling, max(records.Used+p.LastDisk.UntilOutgrown()/2-unseen, held))

@@ -58,10 +58,10 @@ func TestARevocationSignsNoOrderThatWasNeverGiven(t *testing.T) {
 		must(t, err)
 		return o
 	}
-	altered := sign(olga, "a1")
-	altered.Name = "altered"
+	altered := sign(olga, "another")
+	altered.Name = "a1"
 	list := c.File.FirstVoters()
-	list.Changes, list.Orders = 1, []voters.Order{sign(olga, "a1"), altered, sign(c.Credentials(t, "caller"), "callers")}
+	list.Changes, list.Orders = 1, []voters.Order{sign(olga, "a1"), altered, sign(c.Credentials(t, "caller"), "a1")}
 	client := clientAs(t, c, "operator")
 	must(t, client.Connect(t.Context()))
 	command := machine.Command{Kind: machine.SetVoters, Voters: list}
@@ -72,9 +72,9 @@ func TestARevocationSignsNoOrderThatWasNeverGiven(t *testing.T) {
 		_, err := client.Revoke(t.Context(), name)
 		must(t, err)
 	}
-	for _, o := range voter.Catalog().Voters.Orders {
-		if by, err := operator.Signer(o); (err == nil && by == "operator") != (o.Name == "a1") {
-			t.Errorf("the order for %s is now signed by %q: %v", o.Name, by, err)
+	for i, o := range voter.Catalog().Voters.Orders {
+		if by, err := operator.Signer(o); (err == nil && by == "operator") != (i == 0) {
+			t.Errorf("order %d is now signed by %q: %v", i, by, err)
 		}
 	}
 	// No revoker can renew an order that does not verify, as after a rotation, so that raises no alarm.

@@ -11,4 +11,5 @@ After five minutes the voter no longer counts, as before. Merely shortening the 
 
 **Tests.** `TestCallersGetHalfTheRoomOfAShortVoterThatHasDied`, and those seeds.
 
-**Cost.** Callers who use up that half still wait for the five minutes, or for `rulebook voters remove`. A leader that has not heard the absent voter since its own start holds the ceiling for only 20 s.
+**Cost.** Callers who use up that half still wait for the five minutes, or for `rulebook voters remove`. A leader that has not heard the absent voter since its own start keeps the ceiling frozen for all that time.
+At first it lifted it after 20 s. An independent test of the fix, by a model, then saw that voter return to a full disk (`TestACeilingOutlastsARestartOfAllButTheShortVoter`).
