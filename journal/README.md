@@ -184,6 +184,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A faster CI](a-faster-ci.md): where the hour went, a cache for tests alone, and lanes on their own cores.
 - [The simulator](simulator.md): seeds, stories and planted bugs.
 - [An hour's soak, new seeds and fuzzing](soak-seeds-and-fuzzing.md): what stayed level, one wrong check, and three small finds.
+- [Waits that nobody had explained](waits-that-nobody-had-explained.md): which were overload, and which is still unknown.
 - [One history, replayed every way](replay-and-its-figures.md): and what a command costs.
 - [An independent model](independent-model.md): Lanterna again, from its specification alone.
 - [What the drill's checks trust](drill-checks.md): indexes, unknown fates and other machines' clocks.

@@ -33,6 +33,16 @@ Memory rose by 12% in two steps, around the rewrites. From minutes 40-45 to 55-6
 The five violations that the drill prints are of that. It does not print the other 23, so we only infer that they are too. The second shortage brought all four elections, and the longest wait, of 20.6 s.
 There were also 61 alarms of a slow disk, which the drill put down to the machine.
 
+## The same hour, for release 1.4.0
+
+Commit a3ce132b ran the same workload once, on nine cores of a busy machine. **It passed, with no violation.** All 216,000,000 commands were answered rightly, and 22,256 digests agreed. A replica's peak memory was 2,177 MiB.
+The cores were too few for the rate: the median wait was 684 ms, and the longest 14.9 s. The longest gap in the answers was 259 ms.
+
+It had two changes of leader, and their logs explain both. The shared disk stalled for five seconds, which the drill's own probe also met. All seven voters raised that alarm, and the leader handed over. Four minutes later the lead returned to its best site.
+So an hour on crowded cores brought no election or alarm without a cause. The earlier sightings cannot be traced any more, but two causes of their kind have been fixed: [a pause that was blamed on the disk](bugs/pause-is-blamed-on-the-disk.md), and [a late heir](bugs/heir-behind-a-stalled-link-deposes-the-leader.md).
+
+The audit passed too: `-roll -only ordeal -seed 31` with 1,076,855 commands at 5bb1554b, and `-changes 3 -seed 32`, which also rolls back to 1.3.0, with 630,993 at bf8c1523.
+
 ## 146,484 new seeds
 
 They ran in blocks that begin at each multiple of 1,000 from 13,000,000 to 15,319,000: 32,533 at 97a3c56f, 34,380 at 4b8fe841 and 79,571 at d8c6472b. They had 21 million answers and 1.8 million crashes.

@@ -47,6 +47,13 @@ func TestARenewalChangesOnlyTheSignaturesOfStandingOrders(t *testing.T) {
 // A voter's key can write any list, and any certificate is public. An order must still take an operator's key.
 func TestARevocationSignsNoOrderThatWasNeverGiven(t *testing.T) {
 	t.Parallel()
+	for _, kind := range []string{"sound", "altered", "a caller's"} {
+		t.Run(kind, func(t *testing.T) { revokeBesideAnOrder(t, kind) })
+	}
+}
+
+// Each kind of order names a true voter, so only its signature can tell against it.
+func revokeBesideAnOrder(t *testing.T, kind string) {
 	c := servertest.Start(t, true, "a")
 	voter, operator := c.Replicas[0].Node, c.Credentials(t, "operator")
 	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
@@ -61,7 +68,8 @@ func TestARevocationSignsNoOrderThatWasNeverGiven(t *testing.T) {
 	altered := sign(olga, "another")
 	altered.Name = "a1"
 	list := c.File.FirstVoters()
-	list.Changes, list.Orders = 1, []voters.Order{sign(olga, "a1"), altered, sign(c.Credentials(t, "caller"), "a1")}
+	orders := map[string]voters.Order{"sound": sign(olga, "a1"), "altered": altered, "a caller's": sign(c.Credentials(t, "caller"), "a1")}
+	list.Changes, list.Orders = 1, []voters.Order{orders[kind]}
 	client := clientAs(t, c, "operator")
 	must(t, client.Connect(t.Context()))
 	command := machine.Command{Kind: machine.SetVoters, Voters: list}
@@ -72,9 +80,9 @@ func TestARevocationSignsNoOrderThatWasNeverGiven(t *testing.T) {
 		_, err := client.Revoke(t.Context(), name)
 		must(t, err)
 	}
-	for i, o := range voter.Catalog().Voters.Orders {
-		if by, err := operator.Signer(o); (err == nil && by == "operator") != (i == 0) {
-			t.Errorf("order %d is now signed by %q: %v", i, by, err)
+	for _, o := range voter.Catalog().Voters.Orders {
+		if by, err := operator.Signer(o); (err == nil && by == "operator") != (kind == "sound") {
+			t.Errorf("it is now signed by %q: %v", by, err)
 		}
 	}
 	// No revoker can renew an order that does not verify, as after a rotation, so that raises no alarm.

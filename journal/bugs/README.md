@@ -102,6 +102,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`rulebook console` gave any local user every record and the whole feed](console-filter-is-bypassed.md)
 - [The console showed a stopped cluster as healthy](console-shows-a-stopped-cluster-as-healthy.md)
 - [`rulebook console` stayed with a replica that was cut off](console-stays-with-a-cut-off-replica.md)
+- [A conversion made every expiry due at once, and `--yes` went ahead](conversion-makes-every-expiry-due-at-once.md)
 - [A keyed call that waited for a frozen replica's handshake ran a second time](copy-waits-for-its-handshake.md)
 - [A copy with a long deadline runs twice, and no replica can prevent it](copy-with-a-long-deadline-runs-twice.md)
 - [The documented recovery from a failed change of layout spoilt the remaining records](corrected-rules-keep-the-bad-conversion.md)
@@ -237,6 +238,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The exporter panicked when it was stopped while it read from the archive](kafka-panics-while-filling-from-the-archive.md)
 - [After an override, Kafka's documented consumer dropped the new history's writes](kafka-repeats-across-histories.md)
 - [The exporter sent a result that a `resolve` had replaced](kafka-sends-a-result-that-resolve-replaced.md)
+- [A job's lines that had been split came again whole, and a consumer dropped them](kafka-sends-split-lines-again-whole.md)
 - [A write of over 900,000 bytes reached Kafka shortened](kafka-shortens-a-large-write.md)
 - [An exporter that was behind at a restore skipped confirmed writes](kafka-skips-its-backlog-after-a-restore.md)
 - [The steps for Kafka after a salvage lost writes that were kept](kafka-steps-after-a-salvage-lose-kept-writes.md)
@@ -291,6 +293,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`lost` listed a successor's resend as a lost call](lost-lists-a-successors-resend.md)
 - [`lost` left out an upgrade's probation, and gave a time that was too early](lost-omits-a-probation-and-gives-an-early-time.md)
 - [After an override had lost a raise of the level, every status hid that](lost-raise-cannot-be-repeated.md)
+- [A new observer reported a fork after an override, though nobody had miscomputed](lost-seal-contradicts-a-new-observers-snapshot.md)
 - [Hundreds of connections full of sound calls starved a replica](many-connections-starve-a-replica.md)
 - [Margins hold paid usage after the termination](margins-hold-paid-usage-after-the-termination.md)
 - [`status --may-restart` approved a voter that every answer needed](may-restart-approves-a-needed-voter.md)
@@ -548,6 +551,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The remains of a grant kept a service from the one that it shared](spent-grant-blocks-borrowing.md)
 - [A flipped bit in one replica's memory reached a look-up, and the feed](spoilt-memory-reaches-lookup-and-feed.md)
 - [The rest of an old gateway's grant stayed reserved, and a bundle was billed in money](stale-grant-bills-a-bundle-in-money.md)
+- [On one busy core, a replica took several times as long to start as it had to](start-compiles-at-a-low-priority.md)
 - [A statement showed an event under its SIM's last holder](statement-bills-a-sims-last-holder.md)
 - [The statement left out renewals, jobs and charges by IMSI](statement-leaves-out-renewals-and-imsi-charges.md)
 - [The status advised `resolve` for a moment before it could be used](status-advises-resolve-too-soon.md)

@@ -86,8 +86,20 @@ The tests that are called weaker here have since been made to forget again, and 
 | `lost-first-removal.txtar` | Passes `--force` to `vouch`, as the new guard needs, and also loses the revocation of the removed voter's name | Stricter |
 | `TestHTTPAcrossAnUpgrade` | Waits for a cut-off replica to say that it misses both peers. Every answer meanwhile must still be 503 | As strict |
 
+## Later changes
+
+Four more independent reviews, by models, read the tests that changed after a3ce132b. They also found that `bootstrap-meets-a-term.txtar`, `console.txtar` and the probation's test that `-short` skips keep their assertions. These had got weaker:
+
+| Test | How | Now |
+|---|---|---|
+| `TestARevocationSignsNoOrderThatWasNeverGiven` | Its forged orders named no member, so they were dropped whoever had signed | Restored |
+| `TestALossOfBothTopicsIsNotTakenForAFirstRun` | It did not check the index in the advice | Restored |
+| `TestOneNameCannotHideAnothersArchive` | It retires the false archives that a revocation alone used to end | Kept: ending them left a gap in a true archive whose key was replaced |
+| `TestANoticeOfRelease130OutlastsTheUpgrade` | It was replaced, since every expiry that 1.3.0 set now comes two years late | Kept: nothing shows whether such an account was used, and the subscriber has the benefit of the doubt |
+| `TestASecondBacklogIsChargedAfterALongOneOfTheSameTime` | Its second backlog lies in only one gap between live events | The other case is a known issue |
+| `failed-log-then-closed-connection.txt` | The replica now halts at its start, before it has a leader to lose | Still narrower |
+
 ## Not reviewed
 
-- `bootstrap-meets-a-term.txtar` has release 1.3.0 give the waiting voter its term, since this release no longer takes one there. Its assertions are the same.
-- `console.txtar` expects `warned`, with only the new warning for methods that no call used.
-- `TestAProbationExcusesBadInputButNoSpoiltRecord` is skipped with `-short`, and so under the race detector.
+- `dated.txtar` expected `too_late` for a new event in a fresh backlog, which is now charged. It checks that a true copy gets its first answer, and has `too_late` only for a session's request.
+- `s3.txtar` allows for the new fields of an archive's status.

@@ -21,19 +21,28 @@ Independent tests, by models, ran the real programs. Their finds are in [the not
 | True power cuts | 68 after moves or rotations, 67 on full disks of 1.5 GB, 41 in `vouch` and 27 in `salvage` |
 | Archives in MinIO, exports and restores | 56 faults on two archivers, 100 exports against a model, and 28 restores, half of them from 1.3.0 |
 
+## Tried, and no bug
+
+| Suspicion | Finding |
+|---|---|
+| Repairs at level 5 mismatch a checker's model | With repairs added to that model, six runs under faults matched exactly: 310,693 writes and 201,556 steps. Two others did not. Their repairs lacked a timer, which then waits with no line in the feed. That cause is inferred, and was not isolated |
+| At level 4, records stay stuck since every repair gets `wrong_level` | The raise, which the refusal names, frees them (`repair-x-level-4.txt`) |
+| A restore after a schedule's hold has expired | Touched and idle keys end equal (`TestARestoreKeepsAScheduleLate`) |
+| A Kafka partition that is refilled exactly to a consumer's offset | The consumer learns of the loss at that partition's next record |
+| The exporter stops at a loss from before a restore, or a change of its flags | It lacks the old archive or filter, and says so. Tests now follow the printed steps, and the consumer ends equal to the ledger |
+| Modules and jobs are kept for ever | Replays need them. One that has no room gets a retryable refusal, which ends once there is room (`TestModulesHaveRoomAgainOnceTheVotersDo`) |
+| A vain vouch, with old disks, excused voters, `resolve` or many eras | Four new stories pass, in the simulator only |
+| The archiver and `vouch` count a stale list of voters | The replicas count the log's, and real runs lost nothing |
+
 ## Not tried, or not explained
 
-- One run of the audit's `kafka` and `batch` failed on crowded cores: an observer took 82 s to serve after a power cut. Its 657,795 commands were right. It was not repeated, and neither was the soak of an hour.
-- No independent test has attacked the fixes of what the tests of fixes found: in Kafka's cursor and order, the probation's shadow, Lanterna's terms, and the disks' guards at level 4.
-- In two runs with repairs at level 5, a checker's model gave thousands of mismatches. That model lacks those repairs, and the mismatches were not resolved. Nothing forked.
-- One run at level 4 ended with 76 records stuck, since every repair got `wrong_level`.
-- A repair with neither flag may shed old rows. A stuck key with over 64 KiB of old rows may not be replaceable. The disks' guard may not count the probation's shadow.
-- A Kafka partition that is refilled exactly to a consumer's offset may hide its loss. A real Kafka was never tried.
-- A notice of Lanterna 1.3.0 that ends exactly at midnight is put off by the upgrade. That was seen only in the test kit.
-- A successful `resolve` during a change of voters. A restore after a schedule's hold has expired. A real limit on memory.
-- The governor, the archiver's choice of sources and `vouch` count a list of voters, and were not tried with a stale one.
-- On full disks, callers that poll could starve a new reader of the feed of its ping, and the leader's pings take a little room.
-- `quotas --fit` may ignore a smaller learner. `lost` omits an upgrade's terms of probation, and once gave a time 0.7 ms early. `--answers /dev/stdout` fails if that is an unlinked file. One refused removal said both that nothing was changed and that it may have run.
-- A vouch that came to nothing was tried 53 times on real processes, but not with old disks, excused voters or `resolve`, nor beyond a founder's 32 notes. Those notes may spread through 1.3.0's snapshots.
-- A removal may count on a halted voter for an archive's log. Revoking an archiver before its successor starts may release that log.
-- `outages.txtar` failed once under the race detector, on cores so crowded that the start took 97 s: the leader did not excuse a killed voter. By reading, a leader that had already given up on that link has no evidence of the ending, and `HearEndings` takes the others' only for a voter that it has never heard. That was not confirmed.
+- **Lanterna, seen in the test kit only:** after a forced rollback to 1.3.0's v5, a missed renewal that runs late hides a top-up, so credit expired 350 days after it.
+- `unsafe_fallback` passes a build of 1.3.0's v5 that the cluster has never run. By reading, a stale `layout` in `fallback.json` turns that guard off.
+- Two numbers inside one Subscription-Id get 2001, and not a refusal. `provision` does not look for an IMSI's last holder.
+- A Kafka cursor that is lost before a reset may get no lift. A void first cursor shares its compaction key with the true one. A reader of the feed may be able to overwrite the note `*`. A real Kafka was never tried.
+- A stale archiver's name may count as a successor. An old archive that resumes as a name's ninth is ignored in silence. An exporter whose archive's folder hangs says nothing.
+- `resolve` with revocations that are owed may wait, or forget a name. A lagging voter may make `revoke` skip a signature.
+- A repair through a replica of 1.3.0 may shed old rows, if it skips its rehearsal.
+- `serve` dies of SIGHUP in silence, and ignores SIGTERM for up to 30 s while it waits for its port.
+- A real limit on memory. A vain vouch's notes in 1.3.0's snapshots.
+- The reading of the log on a lane, the sharing of the processor, the revocations that come first and the wider excusal were read by an independent tester, and had one short run under faults, but no test aimed at them.
