@@ -79,3 +79,49 @@ Nor do they settle capacity. Its median fell by 7%, from 288,000 to 269,000, but
 The fixes were timed together, and not one by one. These workloads run only v1 to v3, and 30 s do not show how the records grow over a day of credit control.
 
 By inference, that window is the probation's, since [its shadow](a-shadow-for-probation.md) runs each write twice, and the missing declines are the unpaid events, which are now `ok`.
+
+## What the third batch of fixes cost
+
+Commits a3ce132b and a651d43a ran in turn, three times each with no warm-up, under their own drills, on one machine with 32 AMD EPYC cores.
+Each turn ran 30 s through the Diameter gateways (`rewrite-5m.json` with 1,000,000 accounts, `--via gy`), then `saturate-5m.json --rate-scale 1.5`, then `rewrite-5m.json`, uncut.
+All eighteen runs exited with 0, with no violation, no unanswered command and no election.
+
+The figures are in the order of the runs. A window's figure is the p99 of its writes. The price change's window is that from 10 to 15 s (saturation has no price change). The rewrite's windows are those that overlap it, from submission to its end, and its length counts from activation.
+**The host disturbed the first turn of a3ce132b:** it took 40, 31 and 15 s of processor time from its three runs. It took 2, 3 and 6 s from the first turn of a651d43a, and at most 3 s from any other run.
+
+| | a3ce132b | a651d43a |
+|---|---|---|
+| **Diameter:** p50, ms | 42.4, 29.0, 26.8 | 27.2, 27.9, 27.0 |
+| p99, ms | 686.1, 113.7, 141.3 | 52.5, 69.6, 63.9 |
+| The worst window before any upgrade, ms | 62.6, 43.9, 38.1 | 41.6, 42.2, 37.6 |
+| The worst window of the price change, ms | 757.8, 244.2, 231.4 | 53.8, 64.9, 48.5 |
+| The worst window while rewriting, ms | 154.6, 67.8, 75.8 | 60.3, 98.8, 85.2 |
+| The worst window of the run, ms | 757.8, 244.2, 231.4 | 60.3, 98.8, 85.2 |
+| The slowest command, ms | 856, 298, 285 | 104, 180, 146 |
+| The rewrite's length, s | 10.1, 5.8, 5.6 | 5.6, 6.1, 6.1 |
+| Thousands of answers a second, from 10 to 20 s | 60, 60, 60 | 60, 60, 60 |
+| Commands refused, and answered later | 699, 0, 0 | 0, 0, 0 |
+| Cores of all replicas | 17.6, 17.3, 17.2 | 17.1, 17.4, 17.2 |
+| A replica's peak memory, GiB | 1.89, 1.70, 1.73 | 1.69, 1.76, 1.78 |
+| **Saturation:** thousands of answers a second, from 10 to 20 s | 194, 259, 271 | 246, 275, 286 |
+| p50, s | 11.3, 6.9, 6.1 | 7.5, 6.0, 5.4 |
+| p99, s | 20.6, 13.7, 12.2 | 14.9, 13.1, 10.1 |
+| The worst window, of the rewrite and of the run, s | 21.4, 14.2, 12.6 | 15.4, 13.7, 10.6 |
+| The rewrite's length, s | 43.7, 35.2, 34.2 | 37.2, 35.4, 31.9 |
+| Commands refused, and answered later | 84, 0, 0 | 0, 164, 0 |
+| Cores of all replicas | 21.2, 19.9, 19.9 | 20.6, 20.1, 19.0 |
+| A replica's peak memory, GiB | 4.09, 4.04, 4.00 | 3.98, 4.00, 4.01 |
+| **Rewrite:** p50, ms | 17.7, 16.8, 16.9 | 17.7, 16.6, 16.8 |
+| p99, ms | 42.0, 38.3, 35.5 | 41.1, 33.9, 31.2 |
+| The worst window of the price change, ms | 32.3, 49.8, 31.4 | 30.8, 30.2, 33.8 |
+| The window after it, from 15 to 20 s, ms | 48.5, 73.0, 97.5 | 55.9, 30.4, 32.2 |
+| The worst window while rewriting, ms | 64.3, 36.1, 38.1 | 50.2, 54.3, 36.0 |
+| The worst window of the run, ms | 64.3, 73.0, 97.5 | 61.1, 54.3, 36.0 |
+| The rewrite's length, s | 15.2, 14.5, 14.1 | 15.3, 13.7, 14.4 |
+| Thousands of answers a second, from 10 to 20 s | 60, 60, 60 | 60, 60, 60 |
+| Cores of all replicas | 15.9, 15.7, 15.5 | 16.1, 15.4, 15.7 |
+| A replica's peak memory, GiB | 3.74, 3.44, 3.59 | 3.70, 3.60, 3.70 |
+
+Through Diameter, the price change's window and the p99 were lower in every run of the new commit. Its window while rewriting was higher in two runs than in either quiet run of the old, and that rewrite up to 0.5 s longer; three pairs do not settle that.
+No change of capacity shows: the runs overlap, and both commits got faster from turn to turn. No cost shows in cores or memory.
+The fixes were timed together, and not one by one.
