@@ -26,7 +26,7 @@ func (p *Plan) Guard(s Safeguards) {
 	for _, f := range r.Fields {
 		// A timer that is moved still runs, and the forecast warns of what it does then. But one that is due at once leaves no time to set it again.
 		mayGarble := f.Alters() && !slices.Contains(r.OnlyFilled, f.Name) && !strings.HasPrefix(f.Name, "timer:")
-		loses := f.Emptied > 0 || f.DueAtOnce > 0 || f.Kind == Removed || s.KeepIfRoom && mayGarble
+		loses := f.Emptied > 0 || slices.Contains(r.DueAtOnce, f.Name) || f.Kind == Removed || s.KeepIfRoom && mayGarble
 		if loses && !(p.keeps() && r.converts(f.Name)) && !slices.Contains(s.Discard, f.Name) {
 			lost, keepable = append(lost, f.Name), keepable || r.converts(f.Name)
 		}

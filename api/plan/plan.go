@@ -107,6 +107,8 @@ type Records struct {
 	MoreFields int     `json:"more_fields,omitempty"` // left out of a long list
 	// OnlyFilled names the rows and timers among them that change only where there was none. Release 1.3.0 does not list them.
 	OnlyFilled []string `json:"only_filled,omitempty"`
+	// DueAtOnce names the timers that were still to come for some key, and are due within a minute of its conversion.
+	DueAtOnce []string `json:"due_at_once,omitempty"`
 	// MigrationSeconds is a rough estimate for all of them, beside the present traffic.
 	MigrationSeconds float64 `json:"migration_seconds"`
 	Quota            Quota   `json:"quota,omitzero"` // if they are converted
@@ -164,10 +166,8 @@ type Field struct {
 	Changed uint64 `json:"changed"`
 	// Emptied counts those of them in which a kept field had a value, and becomes zero or empty.
 	// Inside a list, it counts those in which fewer elements have a value there.
-	Emptied uint64 `json:"emptied"`
-	// DueAtOnce counts those of them in which a timer was still to come, and is due within a minute of the conversion.
-	DueAtOnce uint64   `json:"due_at_once,omitempty"`
-	Examples  []Change `json:"examples"`
+	Emptied  uint64   `json:"emptied"`
+	Examples []Change `json:"examples"`
 }
 
 // FieldKind says which layouts have a field.

@@ -236,12 +236,22 @@ func onlyFilled(pairs []pair, tallies []fieldTally) (names []string) {
 	return names
 }
 
+// dueAtOnce names the timers that a conversion brings forward to its own time.
+func dueAtOnce(pairs []pair, tallies []fieldTally) (names []string) {
+	for i, t := range tallies {
+		if t.dueAtOnce > 0 {
+			names = append(names, pairs[i].name)
+		}
+	}
+	return names
+}
+
 // report lists the fields that differ, those that are emptied first. It counts those that it leaves out of a long list.
 func (c *comparer) report(tallies []fieldTally) (fields []plan.Field, more int) {
 	fields = []plan.Field{}
 	for i, t := range tallies {
 		p := c.pairs[i]
-		f := plan.Field{Name: p.name, Kind: plan.Kept, Changed: t.emptied.records + t.altered.records, Emptied: t.emptied.records, DueAtOnce: t.dueAtOnce}
+		f := plan.Field{Name: p.name, Kind: plan.Kept, Changed: t.emptied.records + t.altered.records, Emptied: t.emptied.records}
 		f.Examples = addExamples(addExamples([]plan.Change{}, t.emptied.examples), t.altered.examples)
 		switch {
 		case p.old == nil:

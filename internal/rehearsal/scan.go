@@ -195,7 +195,7 @@ func (j *job) report(sum *tally) {
 	found.BytesBefore, found.BytesAfter, found.Totals = sum.bytesBefore, sum.bytesAfter, sum.totals
 	if found.Fields = []plan.Field{}; j.fields != nil {
 		found.Fields, found.MoreFields = j.fields.report(sum.fields)
-		found.OnlyFilled = onlyFilled(j.fields.pairs, sum.fields)
+		found.OnlyFilled, found.DueAtOnce = onlyFilled(j.fields.pairs, sum.fields), dueAtOnce(j.fields.pairs, sum.fields)
 	}
 	_, found.DroppedTotals = j.totalsOf(j.before)
 	found.EarlierTimers = sum.earlierTimers
