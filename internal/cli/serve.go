@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -18,6 +19,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/durable"
+	"example.com/rulebook/internal/logs"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/server"
@@ -49,6 +51,7 @@ func (*serveCommand) Help() string {
 }
 
 func (c *serveCommand) Run(ctx context.Context, out *output) error {
+	logs.OutlastHangUps(out.logger())
 	credentials, err := cluster.LoadCredentials(c.Dir)
 	if err != nil {
 		return fmt.Errorf("%w\nA replica needs credentials: --dir must be one replica's folder, such as %s. Only `rulebook dev` runs without", err, memberFolder(c.Dir, "NAME"))
@@ -92,28 +95,31 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 		debug.SetMemoryLimit(max(status.HeapOf(size.Memory()), min(512<<20, size.Memory()/2))) // the rest is the state's
 	}
 	config.Log = config.Log.With("replica", config.Who().Name)
+	return keepServing(ctx, config.Log, func() error { return serveOnce(ctx, host, monitor, config) })
+}
+
+// keepServing starts a replica again whenever it asks for that, or waits for room or for its own port.
+func keepServing(ctx context.Context, log *slog.Logger, once func() error) error {
 	var restartedAt, warnedAt time.Time
-	for {
-		switch err := serveOnce(ctx, host, monitor, config); {
+	for ctx.Err() == nil {
+		switch err := once(); {
 		case err == errRestart:
 			restartedAt = time.Now()
 		case errors.Is(err, syscall.EADDRINUSE) && time.Since(restartedAt) < portsFreeWithin:
-			config.Log.Info("waiting for its own port to come free")
+			log.Info("waiting for its own port to come free")
 			time.Sleep(pollEvery)
 		case storage.IsFull(err):
 			if time.Since(warnedAt) > time.Minute {
-				config.Log.Error("the disk is too full to start on. Free some bytes or inodes, and the replica will start by itself", "error", err)
+				log.Error("the disk is too full to start on. Free some bytes or inodes, and the replica will start by itself", "error", err)
 				warnedAt = time.Now()
 			}
-			select {
-			case <-ctx.Done():
-				return nil
-			case restartedAt = <-time.After(time.Second):
-			}
+			_ = pause(ctx, time.Second)
+			restartedAt = time.Now()
 		default:
 			return err
 		}
 	}
+	return nil
 }
 
 // portsFreeWithin is how long a replica that restarts itself waits for its ports. One may still be bound just after its listener was closed.

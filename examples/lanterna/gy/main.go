@@ -105,6 +105,7 @@ func (o *options) run(ctx context.Context) error {
 	stderr := logs.ToStderr(false)
 	defer stderr.Flush()
 	log := stderr.Logger
+	logs.OutlastHangUps(log)
 	terms, err := o.terms()
 	if err != nil {
 		return err
