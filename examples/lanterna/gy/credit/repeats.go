@@ -16,6 +16,12 @@ func repeatedIn(request diameter.AVPs) diameter.AVP {
 	for v := range request.All(multipleServices) {
 		extra = extra.Or(differing(v.Members(), ratingGroup)).Or(secondCounter(v.Members()))
 	}
+	for v := range request.All(subscription) {
+		extra = extra.Or(differing(v.Members(), subscriptionType, subscriptionData))
+	}
+	for v := range request.All(subscriptionExtension) {
+		extra = extra.Or(differing(v.Members(), extendedIDs[:]...))
+	}
 	return extra
 }
 

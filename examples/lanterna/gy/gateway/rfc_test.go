@@ -22,10 +22,13 @@ func TestARefusalNamesTheAVPThatFailed(t *testing.T) {
 		wire           []byte
 		result, failed uint32
 	}{
-		"a short count":       {request(credit.Update, credit.IMS, ada, entry(group(avp.UsedServiceUnit, u32(avp.CCTotalOctets, 1)))), diam.InvalidAVPLenght, avp.CCTotalOctets},
-		"an AVP past the end": {overlong, diam.InvalidAVPLenght, avp.OriginStateID},
-		"a sub-session":       {request(credit.Update, credit.IMS, ada, u64(avp.CCSubSessionID, 0), u64(avp.CCSubSessionID, 2), wants(5)), diam.AVPUnsupported, avp.CCSubSessionID},
-		"a second subscriber": {request(credit.Event, credit.SMS, ada, group(subscriptionExtension, text(extendedE164, "45"))), diam.InvalidAVPValue, subscriptionExtension},
+		"a short count":                {request(credit.Update, credit.IMS, ada, entry(group(avp.UsedServiceUnit, u32(avp.CCTotalOctets, 1)))), diam.InvalidAVPLenght, avp.CCTotalOctets},
+		"an AVP past the end":          {overlong, diam.InvalidAVPLenght, avp.OriginStateID},
+		"a sub-session":                {request(credit.Update, credit.IMS, ada, u64(avp.CCSubSessionID, 0), u64(avp.CCSubSessionID, 2), wants(5)), diam.AVPUnsupported, avp.CCSubSessionID},
+		"two numbers in one id":        {request(credit.Event, credit.SMS, group(avp.SubscriptionID, u32(avp.SubscriptionIDType, 0), text(avp.SubscriptionIDData, "44"), text(avp.SubscriptionIDData, "45"))), diam.AVPOccursTooManyTimes, avp.SubscriptionIDData},
+		"two types in one id":          {request(credit.Event, credit.SMS, group(avp.SubscriptionID, u32(avp.SubscriptionIDType, 0), u32(avp.SubscriptionIDType, 1), text(avp.SubscriptionIDData, "44"))), diam.AVPOccursTooManyTimes, avp.SubscriptionIDType},
+		"two numbers in one extension": {request(credit.Event, credit.SMS, group(subscriptionExtension, text(extendedE164, "44"), text(extendedE164, "45"))), diam.AVPOccursTooManyTimes, extendedE164},
+		"a second subscriber":          {request(credit.Event, credit.SMS, ada, group(subscriptionExtension, text(extendedE164, "45"))), diam.InvalidAVPValue, subscriptionExtension},
 	} {
 		m, err := decode(c.wire)
 		if err != nil {
