@@ -39,10 +39,14 @@ func (a *account) seen() seen {
 type noticed struct{ ToppedUpAt int64 }
 
 func (o *office) noteActivity(e sdk.Entry, did activity) {
+	o.noteActivityUntil(e, did, midnight(seconds(e.Now())+year))
+}
+
+func (o *office) noteActivityUntil(e sdk.Entry, did activity, expires int64) {
 	if !o.startsExpiry && o.dormancy.Due(e) == 0 {
 		return
 	}
-	o.expireAt(e, midnight(seconds(e.Now())+year), did.seen)
+	o.expireAt(e, expires, did.seen)
 	if did.balance < lowLine && lowLine <= did.balance+did.taken {
 		o.lowBalance.Emit(e, &Notice{Amount: did.taken, Balance: did.balance})
 	}
@@ -62,11 +66,24 @@ func (o *office) isUnused(e sdk.Entry, a *account, due int64) bool {
 	return then.Due == due && now.Turnover == then.Turnover && now.Reserved <= then.Reserved
 }
 
+// reprieved is the expiry of an account that may have been used unnoticed.
+func (a *account) reprieved() int64 {
+	return midnight(max(a.now, a.ToppedUpAt, int64(a.Dated), a.seen().Reserved) + reprieve)
+}
+
+// expiryAfterRenewal allows for a renewal that waited through a rollback. Its present is then its due time, and the account may have been used since.
+func (o *office) expiryAfterRenewal(e sdk.Entry, a *account) int64 {
+	due := seconds(o.dormancy.Due(e))
+	if due != 0 && !o.isUnused(e, a, due) || max(a.ToppedUpAt, a.seen().Reserved) > a.now {
+		return max(due, a.reprieved())
+	}
+	return max(due, midnight(a.now+year))
+}
+
 func (o *office) expire(e sdk.Entry) {
 	record, a := o.accountIn(e)
 	if !o.isUnused(e, &a, a.now) { // Taking credit late is better than taking it wrongly.
-		now := a.seen()
-		o.expireAt(e, midnight(max(a.now, a.ToppedUpAt, int64(a.Dated), now.Reserved)+reprieve), now)
+		o.expireAt(e, a.reprieved(), a.seen())
 		return
 	}
 	o.seen.Delete(e)

@@ -101,6 +101,7 @@ func (o *office) renew(e sdk.Entry) {
 	p, _ := o.plans.Get(e)
 	i := p.Offer / codeStep
 	record, a := o.accountIn(e)
+	expires := o.expiryAfterRenewal(e, &a)
 	a.tidy()
 	charged, _, err := a.buy(o.Tariff, offers[i].name)
 	if err != nil {
@@ -109,5 +110,5 @@ func (o *office) renew(e sdk.Entry) {
 	}
 	o.accounts.Put(e, record)
 	o.renewed.Emit(e, &Notice{offers[i].name, charged, a.balance()})
-	o.noteActivity(e, a.activity(charged))
+	o.noteActivityUntil(e, a.activity(charged), expires)
 }

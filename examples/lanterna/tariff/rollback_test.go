@@ -185,3 +185,43 @@ func TestUseAfterTheTimerWasDueLastsAYearToo(t *testing.T) {
 		t.Error("her credit has expired within a year of a message")
 	}
 }
+
+// The renewals run late, each with its due time as the present. In the longer rollback, so does the expiry.
+func TestAMissedRenewalHidesNoUse(t *testing.T) {
+	for method, args := range map[string]string{
+		"topup":  `{"account": "ada", "amount": 5000000}`,
+		"charge": `{"account": "ada", "service": "sms", "units": 1}`,
+	} {
+		for wait, money := range map[time.Duration]int64{20 * day: 9_000_000, 100 * day: 17_000_000} {
+			book := rolledBack(t, filepath.Join(release130(t), "v5"), money, func(book *sdktest.Book) {
+				book.Call("subscribe", `{"account": "ada", "offer": "data-month"}`).OK(nil)
+				if wait > 30*day {
+					giveTenDays(book)
+				}
+			})
+			book.Advance(wait)
+			book.Call(method, args).OK(nil)
+			book.Upgrade("../v5", sdktest.Force())
+			if book.Advance(364 * day); ada(book).Balance == 0 {
+				t.Errorf("her credit has expired within a year of her %s after %v", method, wait)
+			}
+			if book.Advance(470 * day); ada(book).Balance != 0 {
+				t.Error("her credit never expires")
+			}
+		}
+	}
+}
+
+func TestAMissedRenewalHidesNoTopUpOfAnAccountThatV6NeverSawUsed(t *testing.T) {
+	earlier := filepath.Join(release130(t), "v5")
+	book := sdktest.Start(t, earlier)
+	book.Call("open", `{"account": "ada"}`).OK(nil)
+	book.Call("topup", `{"account": "ada", "amount": 9000000}`).OK(nil)
+	book.Upgrade("../v6")
+	book.Call("subscribe", `{"account": "ada", "offer": "data-month"}`).OK(nil)
+	book.Upgrade(earlier, sdktest.Force())
+	book.Advance(20 * day)
+	book.Call("topup", `{"account": "ada", "amount": 5000000}`).OK(nil)
+	book.Upgrade("../v6", sdktest.Force())
+	expectExpiry(t, book, 730*day)
+}
