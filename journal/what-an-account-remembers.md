@@ -33,4 +33,4 @@ It first took 972,000, so a single service's grants are now found with one look-
 The layouts are fixed, so that the rules can be rolled back. Traces therefore lie in the field `unordered`, where the earlier rules even recognize the events, and spans lie in `remainders`. A checksum shows whether earlier rules have run since.
 
 **What stays.** [No bounded memory](bugs/late-diameter-requests.md) tells every forgotten request from a new one. `TestALateRequestDatedAmongForgottenOnesIsRefusedAndChargesNothing` and `TestAnUndatedEventIsKnownForADayAnd256Others` show where that begins.
-A backlog of over 256 closes its own gap as it runs. The account [keeps that gap for five minutes](bugs/second-backlog-is-refused.md), for other nodes' backlogs.
+A backlog of over 256 closes its own gap as it runs. The account [keeps what it knew before for five minutes](bugs/live-event-splits-a-backlog.md), for other nodes' backlogs.

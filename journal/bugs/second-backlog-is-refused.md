@@ -12,5 +12,5 @@
 
 **Cost.** About 30 bytes in such an account, until its first event after those five minutes.
 
-**What stays.** A second backlog that comes later still needs `--keep-events`. So does one whose node lost its link a little later: its last live event ends the one gap that is noted. An independent test by a model then had 11 of 38 refused. Several gaps would cure that case, and were not tried.
+**What stays.** A second backlog that comes later still needs `--keep-events`. One gap proved too few, and [fingerprints replaced it](live-event-splits-a-backlog.md).
 [No bounded memory](late-diameter-requests.md) serves every delay.

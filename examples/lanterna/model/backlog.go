@@ -1,15 +1,23 @@
 package model
 
-// A backlog says that no event with one of its dates ran before a time. The zero value is none.
+import "slices"
+
+// A backlog is what an account remembered of its events at a time. The zero value is none.
 type backlog struct {
-	dates span
 	since int64
+	known []Event // none is marked as undated
+	spans spans
 }
 
-// ofBacklog reports whether a copy of an event made then would have found its receipt, however old its date.
-func (m *memory) ofBacklog(made, kept, now int64) bool {
+func (b backlog) equal(c backlog) bool {
+	return b.since == c.since && slices.Equal(b.known, c.known) && slices.Equal(b.spans, c.spans)
+}
+
+// ofBacklog reports whether a copy of an event would have found its receipt, however old its date.
+func (m *memory) ofBacklog(args *CreditControlArgs, now int64) bool {
 	b := m.backlog
-	return b != backlog{} && spans{b.dates}.have(made) && now < b.since+min(kept, leastKept) && !m.foreign.have(made)
+	return b.since != 0 && now < b.since+min(int64(args.Kept), leastKept) && !b.spans.have(args.Made) && !m.foreign.have(args.Made) &&
+		!slices.Contains(b.known, Event{Session: args.Session, Number: args.Number, At: args.Made})
 }
 
 // renewBacklog is the end of step 3 of an event.
@@ -17,28 +25,15 @@ func (m *memory) renewBacklog(made, now int64) {
 	if m.backlog.since+leastKept <= now {
 		m.backlog = backlog{}
 	}
-	if m.backlog != (backlog{}) || made <= 0 || made+leastKept > now || m.pastEvents.spans.have(made) {
+	if m.backlog.since != 0 || made <= 0 || made+leastKept > now || m.pastEvents.spans.have(made) {
 		return
 	}
-	free := span{0, now - 1}
-	avoid := func(at int64) {
-		if at <= made {
-			free.from = max(free.from, at+1)
-		} else {
-			free.to = min(free.to, at-1)
-		}
-	}
-	for _, e := range m.events {
-		avoid(e.At)
-	}
+	known := slices.Clone(m.events)
 	for _, t := range m.pastEvents.traces {
-		avoid(t.At)
+		known = append(known, t.Event)
 	}
-	for _, s := range m.pastEvents.spans {
-		avoid(s.from)
-		avoid(s.to)
+	for i := range known {
+		known[i].Undated = false
 	}
-	if free.from <= free.to {
-		m.backlog = backlog{free, now}
-	}
+	m.backlog = backlog{now, known, m.pastEvents.spans}
 }

@@ -39,7 +39,7 @@ type span struct{ from, to int64 }
 type spans []span
 
 func (m *memory) equal(n *memory) bool {
-	return m.backlog == n.backlog && m.eventKept == n.eventKept && m.brief == n.brief && m.undated == n.undated && slices.Equal(m.events, n.events) &&
+	return m.backlog.equal(n.backlog) && m.eventKept == n.eventKept && m.brief == n.brief && m.undated == n.undated && slices.Equal(m.events, n.events) &&
 		slices.Equal(m.foreign, n.foreign) && m.pastEvents.equal(n.pastEvents) && m.pastRequests.equal(n.pastRequests)
 }
 

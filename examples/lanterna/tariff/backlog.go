@@ -1,15 +1,32 @@
 package tariff
 
-// A long backlog of events closes its own gap in the dates as it runs, though all of its receipts are still kept.
-// So an account notes the gap in which a backlog begins, and then that moment, as two spans.
+import "example.com/rulebook/sdk"
 
-// isOfBacklog reports whether every event with this one's date ran so lately that a copy would have found its receipt.
+// A long backlog of events covers the outage's dates with spans as it runs, though all of its receipts are still kept.
+// So when a late event comes, the account notes what it knows at that moment. For five minutes, any event that is not in the note
+// has either not run or run since, and then a copy would have found its receipt.
+
+// A backlog is that note.
+type backlog struct {
+	since uint32       // 0 if there is none
+	gone  dates        // of the events whose traces had gone
+	known fingerprints // of the others
+}
+
+// fingerprint is the same for an event and for its refusal.
+func fingerprint(t *trace) uint32 {
+	return uint32(mix(mix(min(t.Session, t.Session^refusedMark)) ^ (uint64(t.Number)<<32 | uint64(t.At))))
+}
+
+// isOfBacklog reports whether an event can only have run so lately that a copy would have found its receipt.
 func (a *account) isOfBacklog(r *CreditRequest) bool {
-	return a.backlogBeganWithin(min(r.Kept, leastKept)) && a.past.backlog[:1].has(r.Made) && !a.past.foreign.has(r.Made)
+	b := &a.past.backlog
+	return a.backlogBeganWithin(min(r.Kept, leastKept)) && !b.gone.has(r.Made) && !a.past.foreign.has(r.Made) &&
+		!b.known.has(fingerprint(&trace{Session: r.Session, Number: r.Number, At: r.Made}))
 }
 
 func (a *account) backlogBeganWithin(age uint32) bool {
-	return len(a.past.backlog) > 0 && a.now < int64(a.past.backlog[1].from)+int64(age)
+	return a.now < int64(a.past.backlog.since)+int64(age)
 }
 
 // openBacklog comes before a new event is remembered.
@@ -17,28 +34,15 @@ func (a *account) openBacklog(r *CreditRequest) {
 	if a.backlogBeganWithin(leastKept) {
 		return
 	}
-	p, now := a.past, uint32(a.now)
-	if p.backlog = p.backlog[:0]; r.Made == 0 || int64(r.Made)+leastKept > a.now || p.events.has(r.Made) {
+	p := a.past
+	if p.backlog = (backlog{}); r.Made == 0 || int64(r.Made)+leastKept > a.now || p.events.has(r.Made) {
 		return
 	}
-	gap := span{0, now - 1}
-	exclude := func(date uint32) {
-		if date <= r.Made {
-			gap.from = max(gap.from, date+1)
-		} else {
-			gap.to = min(gap.to, date-1)
-		}
-	}
+	known := sdk.Slice[uint32](len(a.Events) + p.eventTraces)
 	for _, traces := range [...][]trace{a.Events, a.Traces[:p.eventTraces]} {
 		for i := range traces {
-			exclude(traces[i].At)
+			known = append(known, fingerprint(&traces[i]))
 		}
 	}
-	for _, s := range p.events {
-		exclude(s.from)
-		exclude(s.to)
-	}
-	if gap.from <= gap.to {
-		p.backlog = append(p.backlog, gap, span{now, now})
-	}
+	p.backlog = backlog{uint32(a.now), clone(p.events), pack(known)}
 }

@@ -1,6 +1,7 @@
 package tariff_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,4 +42,45 @@ func TestNoCopyIsChargedAsPartOfABacklog(t *testing.T) {
 	for _, r := range ran {
 		n.Call("credit_control", r).Declined("too_late")
 	}
+}
+
+// Its date lies after the event that ran in the middle of the outage.
+func TestASecondBacklogIsChargedOnBothSidesOfALiveEvent(t *testing.T) {
+	n, ran, second := afterALongBacklog(t)
+	second.Made = ran[110].Made
+	n.send(second).OK(nil)
+}
+
+// Each second has an event of each of three nodes. One node keeps its link, and some of its events find no money.
+func TestBacklogsAreChargedAmongAsManyLiveEventsAsAnAccountKnows(t *testing.T) {
+	n := newNetwork(t)
+	var live, first, second []tariff.CreditRequest
+	for i := range uint64(eventsKnown) {
+		live = append(live, n.request("event", i, 0, octets(0, int64(1+i%7/6*1e11))))
+		first = append(first, n.request("event", 1000+i, 0, octets(0, 1)))
+		second = append(second, n.request("event", 2000+i, 0, octets(0, 1)))
+		n.send(live[i]).OK(nil)
+		n.wait(time.Second)
+	}
+	n.wait(5 * time.Minute)
+	for _, r := range slices.Concat(first, second) {
+		n.send(r).OK(nil)
+	}
+	n.Call("topup", tariff.Payment{Account: "ada", Amount: 1e10}).OK(nil)
+	for _, r := range live {
+		n.Call("credit_control", r).Declined("too_late")
+	}
+}
+
+func TestNoForgottenEventIsChargedAsPartOfABacklog(t *testing.T) {
+	n := newNetwork(t)
+	forgotten := n.request("event", 0, 0, octets(0, 1))
+	for i := range uint64(eventsKnown + 1) {
+		n.send(n.request("event", i, 0, octets(0, 1))).OK(nil)
+	}
+	n.wait(time.Second)
+	stored := n.request("event", 999, 0, oneText)
+	n.wait(5 * time.Minute)
+	n.send(stored).OK(nil)
+	n.Call("credit_control", forgotten).Declined("too_late")
 }

@@ -75,6 +75,20 @@ func TestTheCostliestRequestRunsUnderANewNameAndAfterARollback(t *testing.T) {
 	}
 }
 
+func TestTheCostliestRequestRunsDuringABacklog(t *testing.T) {
+	book := sdktest.Start(t, "../v4")
+	book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+	costliest.buyBundles(book)
+	costliest.fill(book)
+	late := wideRequest("event", 5000, 0, wideEntry(0, 0, 1))
+	late.Made = uint32(book.Now().Unix() - 300)
+	book.Call("credit_control", late).OK(nil)
+	if err := book.Activate("../v5"); err != nil {
+		t.Fatal(err)
+	}
+	t.Log("it took", book.Call("credit_control", costliest.request()).OK(nil).Fuel)
+}
+
 func TestARequestOf64EntriesHasFuelToSpare(t *testing.T) {
 	for _, scope := range []int{0, 1} {
 		book := sdktest.Start(t, "../v5")

@@ -3,7 +3,7 @@ package tariff
 import "example.com/rulebook/sdk"
 
 // An account gained its spare octets and its past after its layouts were fixed. So they are stored in its Remainders, in the form of sessions.
-// The first of those is the memo, and each of the others is a span.
+// The first of those is the memo, and each of the others holds what its Missing says.
 
 // memoID is arbitrary, so that after a rollback the rules of release 1.2.0 take the memo for no real session.
 const memoID = 0x9E3779B97F4A7C15
@@ -22,7 +22,36 @@ func (a *account) addSpare(octets int64) {
 	}
 }
 
-func (p *past) lists() [4]*dates { return [...]*dates{&p.events, &p.requests, &p.foreign, &p.backlog} }
+// A row is a span of the list at that index, or of one of these kinds. Fingerprints come last.
+const (
+	backlogRow = iota + 4
+	fingerprintRow
+)
+
+func (p *past) lists() [4]*dates {
+	return [...]*dates{&p.events, &p.requests, &p.foreign, &p.backlog.gone}
+}
+
+// fingerprints stay in their rows, six to each, since few requests read them.
+type fingerprints []Session
+
+func pack(prints []uint32) fingerprints {
+	rows := sdk.Slice[Session]((len(prints) + 5) / 6)
+	for i := 0; i < len(prints); i += 6 {
+		at := func(j int) uint64 { return uint64(prints[min(i+j, len(prints)-1)]) }
+		rows = append(rows, Session{Missing: fingerprintRow, ID: at(0)<<32 | at(1), Heard: int64(at(2)<<32 | at(3)), Latest: uint32(at(4)), Prior: uint32(at(5))})
+	}
+	return rows
+}
+
+func (f fingerprints) has(x uint32) bool {
+	for i := range f {
+		if row := &f[i]; x == uint32(row.ID>>32) || x == uint32(row.ID) || x == uint32(row.Heard>>32) || x == uint32(row.Heard) || x == row.Latest || x == row.Prior {
+			return true
+		}
+	}
+	return false
+}
 
 // recall loads the account's past.
 func (a *account) recall() {
@@ -39,19 +68,29 @@ func (a *account) recall() {
 	memo := &a.Remainders[0]
 	p.eventTraces, p.caller, p.adopted = int(memo.Latest), memo.Missing, memo.Prior
 	for i := 1; i < len(a.Remainders); i++ {
-		row := &a.Remainders[i]
-		*lists[row.Missing] = append(*lists[row.Missing], span{row.Prior - row.Latest, row.Prior})
+		switch row := &a.Remainders[i]; row.Missing {
+		case backlogRow:
+			p.backlog.since = row.Prior
+		case fingerprintRow:
+			p.backlog.known = a.Remainders[i:]
+			return
+		default:
+			*lists[row.Missing] = append(*lists[row.Missing], span{row.Prior - row.Latest, row.Prior})
+		}
 	}
 }
 
 // memorize stores it.
 func (a *account) memorize() {
 	p := a.past
-	rows := append(sdk.Slice[Session](1+3*mostSpans), Session{ID: memoID, Spare: *a.spare(), Latest: uint32(p.eventTraces), Missing: p.caller, Prior: p.adopted})
+	rows := append(sdk.Slice[Session](2+4*mostSpans+len(p.backlog.known)), Session{ID: memoID, Spare: *a.spare(), Latest: uint32(p.eventTraces), Missing: p.caller, Prior: p.adopted})
 	for i, list := range p.lists() {
 		for _, s := range *list {
 			rows = append(rows, Session{Missing: uint64(i), Latest: s.to - s.from, Prior: s.to})
 		}
+	}
+	if p.backlog.since > 0 {
+		rows = append(append(rows, Session{Missing: backlogRow, Prior: p.backlog.since}), p.backlog.known...)
 	}
 	a.Remainders = rows
 	rows[0].Heard = a.seal()

@@ -56,13 +56,3 @@ func TestASecondBacklogIsChargedHoweverLongAfterTheFirst(t *testing.T) {
 	n.wait(10 * time.Minute)
 	n.send(second).OK(nil)
 }
-
-// Its date lies after the event that ran in the middle of the outage.
-func TestASecondBacklogIsChargedOnBothSidesOfALiveEvent(t *testing.T) {
-	if known.Bug(t, "got declined too_late") {
-		return
-	}
-	n, ran, second := afterALongBacklog(t)
-	second.Made = ran[110].Made
-	n.send(second).OK(nil)
-}

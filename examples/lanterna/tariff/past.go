@@ -25,12 +25,12 @@ type trace = PaidEvent
 
 // A past is what an account knows of the requests that it has run, beside their traces.
 type past struct {
-	eventTraces      int    // how many of the account's Traces, from the first on, are of events
-	events, requests dates  // of those whose traces have gone
-	caller           uint64 // the mark of the last one
-	foreign          dates  // of all that ran under other callers' names, whose receipts this one cannot find
-	backlog          dates  // see backlog.go
-	adopted          uint32 // no request that an earlier release ran, and so left no trace of, is later
+	eventTraces      int     // how many of the account's Traces, from the first on, are of events
+	events, requests dates   // of those whose traces have gone
+	caller           uint64  // the mark of the last one
+	foreign          dates   // of all that ran under other callers' names, whose receipts this one cannot find
+	backlog          backlog // see backlog.go
+	adopted          uint32  // no request that an earlier release ran, and so left no trace of, is later
 }
 
 // dates are some spans of time, earliest first and apart.

@@ -76,12 +76,12 @@ func (o *office) provision(tx tx, args Range) (Provisioned, error) {
 
 // claim gives an account the SIM that it was opened with, unless that IMSI has one.
 func (o *office) claim(tx tx, name, imsi string) {
-	if _, err := o.findSIM(tx.View, imsi); err == errUnknownIMSI {
-		o.sims.Put(tx.At(imsi), &sim{Account: name})
+	if _, found := o.sims.Get(tx.At(imsi)); !found {
+		o.sims.Put(tx.At(imsi), &sim{Account: name, Since: o.ownSince(tx, name, imsi)})
 	}
 }
 
-// ownSince is the Since of an original SIM that is stored late. Another account may have had it meanwhile, and paid for its use.
+// ownSince is the Since of an original SIM. Another account may have had its IMSI, and paid for its use.
 func (o *office) ownSince(tx tx, name, imsi string) int64 {
 	if last, found := o.holders.Get(tx.At(imsi)); found && last.Account != name {
 		return -seconds(tx.Now())
@@ -120,8 +120,8 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	}
 	a.IMSI = args.IMSI
 	tx.Put(args.Account, record)
-	if _, err := o.findSIM(tx.View, previous); err == errUnknownIMSI {
-		o.sims.Put(tx.At(previous), &sim{Account: args.Account, Since: o.ownSince(tx, args.Account, previous)})
+	if validIMSI(previous) {
+		o.claim(tx, args.Account, previous)
 	}
 	if s := o.simOf(tx.View, args.Account, previous); s != nil {
 		s.Retired = true

@@ -221,3 +221,22 @@ func TestTheOwnerOfAForgottenIMSIPaysForNoEarlierUse(t *testing.T) {
 		book.Call("credit_control", report).Declined("unknown_account")
 	}
 }
+
+func TestWhoIsProvisionedWithAForgottenIMSIPaysForNoEarlierUse(t *testing.T) {
+	const one = `{"first": 1, "count": 1}`
+	elsewhere := sdktest.Start(t, "../v6")
+	elsewhere.Call("provision", one).OK(nil)
+	imsi := statement(elsewhere, "1").IMSI
+
+	book := withAda(t, "v6", 1_000_000)
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: imsi}).OK(nil)
+	event := madeNow(book, "event", 7, 0, oneText)
+	event.Account = tariff.IMSIPrefix + imsi
+	book.Call("credit_control", event).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: someIMSI}).OK(nil)
+	book.Advance(time.Hour)
+	book.Call("provision", one).OK(nil)
+	book.Call("credit_control", event).Declined("unknown_account")
+	event.Session, event.Made = 8, uint32(book.Now().Unix())
+	book.Call("credit_control", event).OK(nil)
+}
