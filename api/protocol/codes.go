@@ -52,7 +52,8 @@ const SuccessorMark = '+'
 // NoRelays is the entry in the list of relays that allows nothing. It is a new cluster's whole list.
 const NoRelays = "-"
 
-// EarlierTopics stands for the Kafka topics of which a cluster could keep no note. Its own note is the logged time at which that ended, in nanoseconds.
+// EarlierTopics stands for the Kafka topics of which a cluster could keep no note. From format level 5 on it is always found.
+// Its note is the logged time through which there may be one, in nanoseconds: the present if the cluster was raised to that level, and otherwise 0.
 const EarlierTopics = "*"
 
 // VotersChanged refuses a list of voters that does not follow the present one. It is retryable.

@@ -30,15 +30,57 @@ type note struct {
 	Spread int    `json:"spread"`
 }
 
+func (e *Exporter) noteOf(c cursor) string {
+	text, _ := json.Marshal(note{c.From, c.Split, c.Lifts, e.spread}) // plain data cannot fail
+	return string(text)
+}
+
 // keepNote tells the cluster of the topic, unless it has just tried to say the same. Writes go on whether or not that works.
 func (a *attempt) keepNote(ctx context.Context) {
-	text, _ := json.Marshal(note{a.at.From, a.at.Split, a.at.Lifts, a.spread}) // plain data cannot fail
-	if a.Notes == nil || a.began.History == "" || a.at.Split == splitUnknown || string(text) == a.noted {
+	text := a.noteOf(a.at)
+	if a.Notes == nil || a.began.History == "" || a.at.Split == splitUnknown || text == a.noted {
 		return
 	}
-	a.noted = string(text)
+	a.noted = text
 	if a.tryNote(ctx, a.noted); a.unnoted.Load() {
 		a.warnOnce(fmt.Sprintf("the cluster keeps no note of topic %s yet, so a loss of both topics could pass for a first run. That needs format level 5, and a voter within reach", a.Topic))
+	}
+}
+
+// beginLift comes before the first lifted record. An exporter that did not know of the lift would send the next write below that one,
+// and consumers would drop it. So the cluster must have the lift, since the brokers may lose all that they hold, and then the cursor.
+func (a *attempt) beginLift(ctx context.Context, lifts []lift) error {
+	lifted := a.at
+	if lifted.Lifts, lifted.Doubt = lifts, nil; a.Notes != nil {
+		if err := a.noteLift(ctx, lifted); err != nil {
+			return err
+		}
+	}
+	a.at = lifted
+	a.Log.Warn("the new history's writes are logged earlier than the lost ones, so their order is lifted", "after", lifts[len(lifts)-1].After)
+	return a.saveCursor(ctx)
+}
+
+func (a *attempt) noteLift(ctx context.Context, lifted cursor) error {
+	const what = "the new history's writes are logged earlier than the lost ones, and their order cannot be lifted until the cluster has a note of that"
+	if lifted.Split == splitUnknown {
+		a.wait(what, noWordOnTopic)
+		return errBeginAgain
+	}
+	ctx, cancel := context.WithTimeout(ctx, askWithin/6)
+	defer cancel()
+	text := a.noteOf(lifted)
+	switch err := a.Notes.NoteTopic(ctx, a.Topic, text); {
+	case err == nil:
+		a.noted = text
+		a.unnoted.Store(false)
+		return nil
+	case retryable(err) || ctx.Err() != nil:
+		a.wait(what, err.Error())
+		return errBeginAgain
+	default:
+		return fmt.Errorf("%s: %v\nNone of them was sent. Raise the cluster to format level 5, let the exporter reach a voter, and start it again. "+
+			"Or export to a new topic with --after %d --history %s, and have consumers finish this one, and then forget each key's highest order", what, err, a.at.Through, a.at.History)
 	}
 }
 
@@ -48,25 +90,31 @@ func (e *Exporter) tryNote(ctx context.Context, text string) {
 	e.unnoted.Store(e.Notes.NoteTopic(ctx, e.Topic, text) != nil)
 }
 
-// splitFrom returns form.Split for a topic that has left no trace. It may have had whole lines all the same,
-// until the cluster began to keep notes, and its exporter had time to make one.
-func (e *Exporter) splitFrom(ctx context.Context) int64 {
+// splitFrom returns form.Split for a topic that has neither a cursor nor a note. It may have been lost whole, and had lines that nobody could note.
+//
+// In a cluster that began with notes, every exporter splits every line. One that was raised may still have a topic of whole lines.
+// There, only a topic that has just begun splits any, only if it can be noted, and only those that are logged from now on.
+func (e *Exporter) splitFrom(ctx context.Context, justBegun bool) int64 {
 	if e.Notes == nil {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, askWithin/6)
 	defer cancel()
-	text, raised, err := e.Notes.FindTopic(ctx, protocol.EarlierTopics)
-	if err != nil || e.Notes.NoteTopic(ctx, "", "") != nil { // The topic's own note must wait for its first cursor.
+	text, keepsNotes, err := e.Notes.FindTopic(ctx, protocol.EarlierTopics)
+	wholeThrough, _ := strconv.ParseInt(text, 10, 64)
+	switch {
+	case err != nil:
+		return splitUnknown
+	case !keepsNotes, wholeThrough != 0 && (!justBegun || e.Notes.NoteTopic(ctx, "", "") != nil): // The topic's own note must wait for its first cursor.
 		return 0
 	}
-	if at, err := strconv.ParseInt(text, 10, 64); raised && err == nil {
-		return at + int64(2*inspectEvery)
-	}
-	return 1
+	return wholeThrough + 1
 }
 
-const noWordOnTopic = "no replica says whether the topic is new"
+const (
+	noWordOnTopic = "no replica says whether the topic is new"
+	ifItIsNew     = "If it is, add --reset for one run"
+)
 
 // traces are what shows that a topic has been exported to, besides its cursors.
 type traces struct {
@@ -90,14 +138,15 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 		t.note = new(note)
 		json.Unmarshal([]byte(text), t.note) // One that cannot be read still shows that there was a topic.
 	case err == nil:
-	case a.Reset || !a.Query.FromNow && !t.hadRecords: // An operator may have to export from a cluster that has no majority.
+	case a.Reset: // An operator may have to export from a cluster that has no majority.
+		a.warnOnce(noWordOnTopic + ". If the brokers have lost it, have its consumers go by id until they have caught up, since order may go down")
 		a.unanswered++
 		t.unasked = true
-	case retryable(err) || ctx.Err() != nil:
-		a.wait(noWordOnTopic, err.Error())
+	case (retryable(err) || ctx.Err() != nil) && (a.Query.Until == 0 || t.hadRecords): // A run from an archive alone may have outlived its cluster.
+		a.wait(noWordOnTopic, fmt.Sprintf("%v. %s", err, ifItIsNew))
 		return t, errBeginAgain
 	default:
-		return t, err
+		return t, fmt.Errorf("%s, so nothing was sent: %v. %s", noWordOnTopic, err, ifItIsNew)
 	}
 	return t, nil
 }
@@ -111,11 +160,7 @@ func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
 		a.keepSpread(t.note.Spread)
 	}
 	switch {
-	case t == traces{}:
-		a.at.Split = a.splitFrom(ctx)
-	case t.unasked:
-		a.at.Split = splitUnknown
-	case a.Reset:
+	case t == traces{}, a.Reset:
 	case t.hadRecords && a.Query.FromNow:
 		return fmt.Errorf("topic %s has had records, but %s has no cursor, so beginning now may skip writes. "+
 			"Give --after the index that its consumers have reached, or add --reset for one run", a.Topic, a.cursorTopic())
@@ -125,7 +170,21 @@ func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
 	default:
 		a.Log.Warn("the topic has been exported to before, and has no cursor, so writes are sent again", "after", a.at.Through)
 	}
-	_, err := a.recoverLifts(ctx, &a.at.form)
+	last, err := a.lastRecords(ctx)
+	if err != nil {
+		return err
+	}
+	sent := guessCursor(last)
+	if byRelease130 := sent.History != "" && sent.Reset == ""; t.unasked {
+		a.at.Split = splitUnknown
+	} else if t.note == nil && !byRelease130 {
+		if a.at.Split = a.splitFrom(ctx, !t.hadRecords); a.at.Split == splitUnknown {
+			return errBeginAgain
+		}
+	}
+	if namesAPlace := a.Reset || a.at.History != ""; !a.at.takeLifts(last) && namesAPlace && sent.History != "" && sent.History != a.at.History {
+		a.at.Doubt, err = a.findDoubt(ctx, sent, a.at.Through)
+	}
 	return err
 }
 
@@ -152,9 +211,14 @@ const splitUnknown = -1
 func (a *attempt) learnSplit(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, askWithin/6)
 	defer cancel()
-	if text, _, err := a.Notes.FindTopic(ctx, a.Topic); err == nil {
+	switch text, found, err := a.Notes.FindTopic(ctx, a.Topic); {
+	case found:
 		var earlier note
 		json.Unmarshal([]byte(text), &earlier) // Without one that can be read, lines stay whole.
-		a.at.Split = earlier.Split
+		if a.at.Split = earlier.Split; len(earlier.Lifts) > len(a.at.Lifts) {
+			a.at.Lifts = earlier.Lifts
+		}
+	case err == nil:
+		a.at.Split = a.splitFrom(ctx, false)
 	}
 }

@@ -26,6 +26,9 @@ func (n notebook) NoteTopic(_ context.Context, topic, note string) error {
 
 func (n notebook) FindTopic(_ context.Context, topic string) (string, bool, error) {
 	note, found := n[topic]
+	if !found && topic == protocol.EarlierTopics {
+		return "0", true, nil
+	}
 	return note, found, nil
 }
 

@@ -209,6 +209,11 @@ func (a *attempt) sendRound(ctx context.Context, round []*delivery) error {
 		}
 		a.began = a.at
 	}
+	if lifts := round[len(round)-1].form.Lifts; len(lifts) > len(a.at.Lifts) {
+		if err := a.beginLift(ctx, lifts); err != nil {
+			return err
+		}
+	}
 	a.keepNote(ctx)
 	var records []*kgo.Record
 	for _, d := range round {

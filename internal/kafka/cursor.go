@@ -36,6 +36,13 @@ type cursor struct {
 	spread int
 }
 
+// A series is the header of that name.
+type series struct {
+	cursor
+	// LiftedIn is the history of a cursor that has lifts. Its mark then has none, so that release 1.3.0, which would send lower orders, refuses it.
+	LiftedIn string `json:"lifted_in,omitempty"`
+}
+
 // A form is what a topic's past means for its next records.
 type form struct {
 	Reset string `json:"reset,omitempty"` // see resetHeader
@@ -53,8 +60,11 @@ type witness struct {
 }
 
 // key lets compaction keep about one cursor for each doubling of age, and the first of the series.
-// Those from before a reset cannot replace the ones after it.
+// Those from before a reset cannot replace the ones after it, nor can a void one replace any.
 func (c cursor) key(topic string) []byte {
+	if c.Founds {
+		return fmt.Append(nil, topic, "@", c.Reset)
+	}
 	if c.Resets > 0 {
 		topic = fmt.Sprint(topic, "#", c.Resets%mostJoins)
 	}
@@ -66,9 +76,13 @@ func (c cursor) key(topic string) []byte {
 
 func (a *attempt) saveCursor(ctx context.Context) error {
 	a.at.Seen = a.seen
-	series, _ := json.Marshal(a.at) // plain data cannot fail
-	headers := []kgo.RecordHeader{{Key: spreadHeader, Value: []byte(strconv.Itoa(a.spread))}, {Key: seriesHeader, Value: series}}
-	r := &kgo.Record{Topic: a.cursorTopic(), Key: a.at.key(a.Topic), Value: a.at.AppendLine(nil), Headers: headers}
+	mark, rest := a.at.Mark, series{cursor: a.at}
+	if len(a.at.Lifts) > 0 {
+		mark.History, rest.LiftedIn = "", mark.History
+	}
+	text, _ := json.Marshal(rest) // plain data cannot fail
+	headers := []kgo.RecordHeader{{Key: spreadHeader, Value: []byte(strconv.Itoa(a.spread))}, {Key: seriesHeader, Value: text}}
+	r := &kgo.Record{Topic: a.cursorTopic(), Key: a.at.key(a.Topic), Value: mark.AppendLine(nil), Headers: headers}
 	if err := a.produce(ctx, []*kgo.Record{r}); err != nil {
 		return err
 	}
@@ -107,8 +121,10 @@ func (a *attempt) readCursor(ctx context.Context, offset int64) (c cursor, err e
 }
 
 func parseCursor(r *kgo.Record) (c cursor, _ error) {
-	series := cmp.Or(header(r, seriesHeader), "{}")
-	if json.Unmarshal(r.Value, &c.Mark) != nil || json.Unmarshal([]byte(series), &c) != nil || c.History == "" {
+	var read series
+	err := errors.Join(json.Unmarshal(r.Value, &read.Mark), json.Unmarshal([]byte(cmp.Or(header(r, seriesHeader), "{}")), &read))
+	c = read.cursor
+	if c.History = cmp.Or(c.History, read.LiftedIn); err != nil || c.History == "" {
 		return cursor{}, fmt.Errorf("record %d of topic %s %w: choose another topic, or say where to begin with --reset and --after", r.Offset, r.Topic, errNoCursor)
 	}
 	if c.voidAt(r.Offset) {
@@ -147,20 +163,18 @@ func (e *Exporter) lookAgain() error {
 // findPlace chooses between the topic's cursor and the place that the exporter was given.
 func (a *attempt) findPlace(ctx context.Context) error {
 	saved, err := a.latestCursor(ctx)
-	if err == errVoid {
+	none := func() bool { return err == errVoid || a.Reset && errors.Is(err, errNoCursor) }
+	if none() {
 		traces, unknown := a.findTraces(ctx)
 		if unknown != nil {
 			return unknown
 		}
 		// Another exporter may have begun meanwhile. It saves a cursor before it leaves any trace.
-		if saved, err = a.latestCursor(ctx); err == errVoid {
+		if saved, err = a.latestCursor(ctx); none() {
 			return a.beginAfresh(ctx, traces)
 		}
 	}
-	if a.Reset && errors.Is(err, errNoCursor) {
-		_, err := a.recoverLifts(ctx, &a.at.form)
-		return err
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if err := a.mayFollow(saved); err != nil {

@@ -62,19 +62,18 @@ func (f *form) rankOf(w *feed.Write) rank {
 	return r
 }
 
-// decide takes each write that gets a record, in order. It reports whether a lift begins there.
-func (f *form) decide(w *feed.Write, history string) (lifts bool) {
+// decide takes each write that gets a record, in order.
+func (f *form) decide(w *feed.Write, history string) {
 	d := f.Doubt
 	if d == nil || w.Index <= d.After {
-		return false
+		return
 	}
 	f.Doubt = nil
 	r := f.rankOf(w)
 	parted := history != d.Of && r != d.Sent && (d.First || r.Index >= d.Sent.Index)
-	if lifts = parted && r.Time <= d.Above; lifts {
+	if parted && r.Time <= d.Above {
 		f.Lifts = append(slices.Clip(f.Lifts), lift{d.After, d.Above + 1 - w.Time.UnixMilli()})
 	}
-	return lifts
 }
 
 // liftsHeader has a form's lifts, for as long as logged time has not passed them. So they outlast the cursor.
@@ -90,22 +89,48 @@ func (f *form) withLifts(headers []kgo.RecordHeader, w *feed.Write) []kgo.Record
 
 // recoverLifts gives a form the lifts of the partitions' last records, and reports whether it lacked any.
 func (a *attempt) recoverLifts(ctx context.Context, f *form) (lacked bool, _ error) {
-	spans, err := a.spans(ctx, a.Topic)
-	if err != nil {
-		return false, err
-	}
-	records, err := a.fetch(ctx, a.Topic, lastOffsets(spans))
-	if errors.Is(err, kerr.TopicAuthorizationFailed) {
-		a.tellUnreadable()
-		return false, nil
-	}
+	last, err := a.lastRecords(ctx)
+	return f.takeLifts(last), err
+}
+
+func (f *form) takeLifts(records map[int32]*kgo.Record) (lacked bool) {
 	for _, r := range records {
 		var lifts []lift
 		if json.Unmarshal([]byte(header(r, liftsHeader)), &lifts) == nil && len(lifts) > len(f.Lifts) {
 			f.Lifts, f.Doubt, lacked = lifts, nil, true
 		}
 	}
-	return lacked, err
+	return lacked
+}
+
+// lastRecords returns none if the exporter may not read them.
+func (a *attempt) lastRecords(ctx context.Context) (map[int32]*kgo.Record, error) {
+	spans, err := a.spans(ctx, a.Topic)
+	if err != nil {
+		return nil, err
+	}
+	records, err := a.fetch(ctx, a.Topic, lastOffsets(spans))
+	if errors.Is(err, kerr.TopicAuthorizationFailed) {
+		a.tellUnreadable()
+		return nil, nil
+	}
+	return records, err
+}
+
+// guessedFlags are no exporter's, so the source must confirm any doubt that rests on them.
+const guessedFlags = "unknown"
+
+// guessCursor takes the partitions' last records, and stands in for a lost cursor in findDoubt. It has no history if none is an exporter's.
+func guessCursor(last map[int32]*kgo.Record) cursor {
+	c, highest := cursor{Flags: guessedFlags, Last: map[int32]witness{}}, ""
+	for partition, r := range last {
+		order := header(r, "order")
+		if c.Last[partition] = (witness{r.Offset, order}); order > highest {
+			highest, c.Through, c.Reset = order, parseRank(order).Index, header(r, resetHeader)
+			c.History, _, _ = strings.Cut(header(r, "id"), ":")
+		}
+	}
+	return c
 }
 
 func lastOffsets(spans map[int32]span) map[int32]int64 {
@@ -148,7 +173,7 @@ func (a *attempt) findDoubt(ctx context.Context, saved cursor, after uint64) (*d
 		} else if (d.Sent == rank{} || sent.Index < d.Sent.Index) {
 			d.Sent = sent
 		}
-		if header(e.next, resetHeader) == "" { // Before release 1.4.0, nothing said under which filter it was sent, or what it follows.
+		if header(e.next, resetHeader) == "" || saved.Flags == guessedFlags { // Nothing says under which filter it was sent, or what came before.
 			d.unsure, d.First = true, d.First && (e.before != "" || e.next.Offset == 0)
 		}
 		d.First = d.First && (follows == e.before || parseRank(follows).Index <= after)

@@ -154,9 +154,7 @@ func (c *encoder) newRecord(w *feed.Write, key []byte, number int) kgo.Record {
 		c.text = strconv.AppendInt(append(c.text, ':'), int64(number), 10)
 	}
 	order := len(c.text)
-	if c.encoding.decide(w, c.history) {
-		c.Log.Warn("the new history's writes are logged earlier than the lost ones, so their order is lifted", "from", w.Index)
-	}
+	c.encoding.decide(w, c.history)
 	c.text = fmt.Appendf(c.text, "%020d:%020d", c.encoding.rankOf(w).Time, w.Index)
 	if number > 0 {
 		c.text = fmt.Appendf(c.text, ":%010d", number)

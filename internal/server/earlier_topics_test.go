@@ -3,20 +3,38 @@ package server_test
 import (
 	"strconv"
 	"testing"
-	"time"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/server/servertest"
 )
 
-func TestARaiseNotesWhenTopicsBeganToBeNoted(t *testing.T) {
+func TestARaisedClusterMayHaveUnnotedTopicsUntilNow(t *testing.T) {
 	t.Parallel()
 	operator := clientAs(t, servertest.StartAt(t, 4, true, "a"), "operator")
+	ask := func() (through int64, found bool) {
+		note, found, err := operator.FindTopic(t.Context(), protocol.EarlierTopics)
+		must(t, err)
+		through, _ = strconv.ParseInt(note, 10, 64)
+		return through, found
+	}
+	if _, found := ask(); found {
+		t.Error("it keeps notes at level 4")
+	}
 	_, err := operator.RaiseLevel(t.Context(), 5)
 	must(t, err)
-	note, _, err := operator.FindTopic(t.Context(), protocol.EarlierTopics)
-	must(t, err)
-	if at, _ := strconv.ParseInt(note, 10, 64); time.Since(time.Unix(0, at)).Abs() > time.Hour {
-		t.Errorf("the note is %q", note)
+	if operator.NoteTopic(t.Context(), protocol.EarlierTopics, "0") == nil {
+		t.Error("a reader has replaced the cluster's own note")
+	}
+	first, _ := ask()
+	if second, _ := ask(); first == 0 || second <= first {
+		t.Errorf("the note was %d, and then %d", first, second)
+	}
+}
+
+func TestAClusterThatBeganWithNotesHasNoEarlierTopics(t *testing.T) {
+	t.Parallel()
+	operator := clientAs(t, servertest.Start(t, true, "a"), "operator")
+	if note, found, err := operator.FindTopic(t.Context(), protocol.EarlierTopics); note != "0" || !found {
+		t.Errorf("the note is %q: %v", note, err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strconv"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
@@ -40,6 +41,8 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 	switch {
 	case !known || len(o.Place)+len(o.Note) > machine.MaxOutletBytes:
 		return nil, refuse(api.CodeBadRequest, "an outlet needs a known kind, and takes at most %d bytes", machine.MaxOutletBytes)
+	case o.Kind == machine.Topic && o.Place == protocol.EarlierTopics && r.Note != nil:
+		return nil, refuse(api.CodeBadRequest, "%q is not the name of a topic", o.Place)
 	case r.Note == nil:
 		return s.findOutlet(ctx, o)
 	case catalog == nil:
@@ -62,12 +65,19 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 }
 
 func (s *service) findOutlet(ctx context.Context, o machine.Outlet) (*api.OutletReply, *api.Refusal) {
-	if own := s.backend.Status(); own.State == status.Serving && own.Index == 0 { // A ping could make its archive begin later than that.
-		return new(api.OutletReply), nil
+	catalog, now := s.backend.Catalog(), int64(0)
+	if own := s.backend.Status(); catalog == nil || own.State != status.Serving || own.Index > 0 { // At index 0, a ping could make an archive begin later than that.
+		receipt, latest, refusal := s.ping(ctx)
+		if refusal != nil {
+			return nil, refusal
+		}
+		catalog, now = latest, receipt.Time
 	}
-	_, catalog, refusal := s.ping(ctx)
-	if refusal != nil {
-		return nil, refusal
+	if o.Kind == machine.Topic && o.Place == protocol.EarlierTopics {
+		if raised := len(catalog.Outlets(o.Kind, o.Place)) > 0; !raised {
+			now = 0
+		}
+		return &api.OutletReply{Found: release.Outlets.At(catalog.Level), Note: strconv.FormatInt(now, 10)}, nil
 	}
 	reply := new(api.OutletReply)
 	for _, held := range catalog.Outlets(o.Kind, o.Place) {

@@ -12,8 +12,8 @@ An independent test then lost such a topic whole at level 4, and it passed for n
 Such a topic still passed for new if it was lost whole before any exporter had noted it, and was begun again after the raise.
 So the raise notes its own time, and no topic splits a line from before then, or from the two minutes in which a running exporter makes its note.
 That at first split the lines of an exporter that reads an observer, and so can note nothing (`TestATopicThatCannotBeNotedKeepsWholeLines`).
-To split only what is logged after a topic begins would also cover an exporter of 1.3.0 that is left running after the raise. But it would put the steps of every new topic's backlog out of their keys' order.
+To split only what is logged after a topic begins would also cover an exporter of 1.3.0 that is left running after the raise. But it would put the steps of every new topic's backlog out of their keys' order. [A later fix](kafka-splits-a-topic-that-was-never-noted.md) does that in raised clusters alone.
 
-**Test.** `TestALineThatWentWholeIsNotSentAgainInParts`, `TestATopicThatIsLostBeforeItIsNotedKeepsWholeLines` and `TestARaiseNotesWhenTopicsBeganToBeNoted`.
+**Test.** `TestALineThatWentWholeIsNotSentAgainInParts`, `TestATopicThatIsLostBeforeItIsNotedKeepsWholeLines` and `TestARaisedClusterMayHaveUnnotedTopicsUntilNow`.
 
 **Cost.** In a topic that began below level 5, such a line stays under its first key, as release 1.3.0 documents.

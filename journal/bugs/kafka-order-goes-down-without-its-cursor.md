@@ -13,5 +13,5 @@ While time lags, each record also carries the lifts in a header. An exporter tha
 
 **Cost.** About 50 bytes on each record while time lags.
 
-**What is left.** Below level 5, nothing has the lift if the brokers lose both topics while time lags. Nor does an exporter of 1.3.0 know of it.
+**What is left.** [A later fix](kafka-lifts-an-order-that-nothing-remembers.md) covers a loss of both topics, and an exporter of 1.3.0.
 Where retention has removed the evidence, nothing is lifted, so consumers must still set their marks back.

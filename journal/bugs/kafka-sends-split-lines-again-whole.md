@@ -12,5 +12,4 @@
 
 **Cost.** With the cluster down, such a run starts some seconds later. To begin a topic with a job's lines from an archive, some cluster must answer, if only one from `dev --restore`.
 
-**Left open.** A topic of whole lines that the cluster could never note passes for new if it is lost, and an exporter that reaches a voter then splits them (`TestATopicThatWasNeverNotedKeepsItsFormWhenItIsLost`).
-That takes an exporter which, after the raise, reads only observers or is of release 1.3.0. The whole fix is for the feed itself to say which lines are split, which changes its protocol, and we have not tried that.
+A topic that the cluster could never note had [a bug of its own](kafka-splits-a-topic-that-was-never-noted.md).

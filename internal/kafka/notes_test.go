@@ -1,0 +1,175 @@
+package kafka
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"example.com/rulebook/api/feed"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/client"
+)
+
+// unraised is a cluster below level 5.
+type unraised struct{}
+
+func (unraised) NoteTopic(context.Context, string, string) error {
+	return &client.Error{Code: protocol.WrongLevel, Message: "that needs format level 5"}
+}
+
+func (unraised) FindTopic(context.Context, string) (string, bool, error) { return "", false, nil }
+
+func using(notes Notes) func(*Exporter) { return func(e *Exporter) { e.Notes = notes } }
+
+func (b *rig) loseBothTopics() {
+	b.broker.Close()
+	b.boot(b.t.TempDir())
+}
+
+func (b *rig) length(topic string) int { return int(b.broker.PartitionInfo(topic, 0).HighWatermark) }
+
+// The first exporter can note nothing, and the second reaches a voter at level 5.
+func TestATopicThatWasNeverNotedKeepsItsFormWhenItIsLost(t *testing.T) {
+	raised := func() notebook { return notebook{protocol.EarlierTopics: fmt.Sprint(began.Add(time.Hour).UnixNano())} }
+	for name, c := range map[string]struct{ first, second Notes }{
+		"an observer of a cluster that began at level 5": {observed{notebook{}}, notebook{}},
+		"an observer of a raised cluster":                {observed{raised()}, raised()},
+		"release 1.3.0, which never asks":                {nil, raised()},
+	} {
+		for loss, lose := range map[string]func(*rig){
+			"both topics": (*rig).loseBothTopics,
+			"the cursor":  func(b *rig) { must(b.t, b.broker.DeleteTopic("charges.cursor")) },
+		} {
+			t.Run(name+", and the loss of "+loss, func(t *testing.T) {
+				b := newRig(t)
+				source := feedOf("h", []feed.Write{{Index: 1, Time: began.Add(time.Hour), Steps: []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}}})
+				if c.first == nil {
+					b.sendAsRelease130(client.FeedPart{Mark: feed.Mark{Through: 1, History: "h"}, Writes: []feed.Write{{Index: 1, Time: began, Steps: []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}}}})
+				} else {
+					must(t, b.runThrough(1, source, using(c.first)))
+				}
+				first, left := b.length("charges"), 0
+				if lose(b); loss == "the cursor" {
+					left = first
+				}
+				must(t, b.runThrough(1, source, using(c.second)))
+				if n := b.length("charges") - left; n != first {
+					t.Errorf("the line came as %d records, and again as %d", first, n)
+				}
+			})
+		}
+	}
+}
+
+// lagging has lost a write of second 60.
+func (b *rig) lagging(notes Notes) func(*Exporter) {
+	must(b.t, b.runThrough(1, feedOf("old", []feed.Write{write(1, 60)}), using(notes)))
+	return feedOf("new", []feed.Write{write(1, 2), write(2, 3)})
+}
+
+func TestOrderRisesThoughBothTopicsAreLostWhileTimeLags(t *testing.T) {
+	for name, cannotNote := range map[string]Notes{"below level 5": unraised{}, "through an observer": observed{notebook{}}} {
+		t.Run(name, func(t *testing.T) {
+			b, notes := newRig(t), notebook{}
+			later := b.lagging(cannotNote)
+			err := b.runThrough(1, later, resetTo(0), using(cannotNote))
+			if err == nil || !strings.Contains(err.Error(), "Raise the cluster to format level 5") || b.length("charges") != 1 {
+				t.Fatalf("with no note of the lift, the topic has %d records, and it ended with %v", b.length("charges"), err)
+			}
+			must(t, b.runThrough(1, later, notes.use))
+			b.wantBooked("old:1 new:1")
+			before := header(b.records(2)[1], "order")
+			b.loseBothTopics()
+			if err := b.runThrough(2, later, using(&lateNotebook{notes, 1})); err == nil || b.length("charges") != 0 {
+				t.Fatalf("without the cluster's word, the topic has %d records, and it ended with %v", b.length("charges"), err)
+			}
+			must(t, b.runThrough(2, later, notes.use))
+			if records := b.records(2); header(records[0], "order") != before || header(records[1], "order") <= before {
+				t.Errorf("after %s came %s and %s", before, header(records[0], "order"), header(records[1], "order"))
+			}
+		})
+	}
+}
+
+// forgetful takes no note at first.
+type forgetful struct {
+	notebook
+	failures int
+}
+
+func (n *forgetful) NoteTopic(ctx context.Context, topic, note string) error {
+	if n.failures--; n.failures >= 0 {
+		return &client.Error{Message: "no majority", Retryable: true}
+	}
+	return n.notebook.NoteTopic(ctx, topic, note)
+}
+
+func TestALiftWaitsForItsNote(t *testing.T) {
+	b, notes := newRig(t), notebook{}
+	must(t, b.runThrough(1, b.lagging(notes), resetTo(0), using(&forgetful{notes, 3})))
+	if b.wantBooked("old:1 new:1"); !strings.Contains(notes["charges"], "lifts") {
+		t.Errorf("the note is %s", notes["charges"])
+	}
+}
+
+// Release 1.3.0 takes no cursor whose value has no history.
+func TestRelease130CannotFollowALiftedCursor(t *testing.T) {
+	b := newRig(t)
+	later := b.lagging(nil)
+	last := func() (mark feed.Mark) {
+		var r *kgo.Record
+		for consumer := b.client(kgo.ConsumeTopics("charges.cursor")); r == nil || int(r.Offset) < b.length("charges.cursor")-1; {
+			for r = range consumer.PollFetches(t.Context()).RecordsAll() {
+			}
+		}
+		must(t, json.Unmarshal(r.Value, &mark))
+		return mark
+	}
+	if last().History != "old" {
+		t.Errorf("before any lift, the cursor is %+v", last())
+	}
+	must(t, b.runThrough(1, later, resetTo(0), func(e *Exporter) {
+		e.OnDelivered = func(*client.FeedPart, time.Duration) {
+			if last().History != "" {
+				t.Errorf("beside a lifted record, the cursor is %+v", last())
+			}
+		}
+	}))
+	must(t, b.runThrough(2, later))
+	b.wantBooked("old:1 new:1 new:2")
+}
+
+func TestOrderRisesThoughTheCursorIsLostBeforeTheReset(t *testing.T) {
+	for name, c := range map[string]struct {
+		after  uint64
+		later  []feed.Write
+		booked string
+	}{
+		"the same index":        {8, []feed.Write{write(8, 1), write(10, 2)}, "old:8 old:10 new:10"},
+		"a lower index":         {8, []feed.Write{write(8, 1), write(9, 2), write(10, 3)}, "old:8 old:10 new:9 new:10"},
+		"nothing has been lost": {0, []feed.Write{write(8, 1), write(10, 60)}, "old:8 old:10"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			must(t, b.runThrough(10, feedOf("old", []feed.Write{write(8, 1), write(10, 60)})))
+			must(t, b.broker.DeleteTopic("charges.cursor"))
+			must(t, b.runThrough(10, feedOf("new", c.later), resetTo(c.after)))
+			b.wantBooked(c.booked)
+		})
+	}
+}
+
+// Both exporters found the topic new. The first has sent nothing yet, and the second died before it saw that its cursor was void.
+func TestCompactionKeepsAFirstCursorBesideAVoidOne(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(0, feedOf("h", nil)))
+	first := b.client(kgo.ConsumeTopics("charges.cursor")).PollFetches(t.Context()).Records()[0]
+	if void := (cursor{Founds: true, form: form{Reset: newResetName()}}); string(void.key("charges")) == string(first.Key) {
+		t.Errorf("both have the key %s", first.Key)
+	}
+}
