@@ -52,6 +52,9 @@ const SuccessorMark = '+'
 // NoRelays is the entry in the list of relays that allows nothing. It is a new cluster's whole list.
 const NoRelays = "-"
 
+// TooManyArchives ends a replica's reason for having no room, if it ignores the archive that was reported on.
+const TooManyArchives = "archives already, so retire one, or use another name"
+
 // EarlierTopics stands for the Kafka topics of which a cluster could keep no note. From format level 5 on it is always found.
 // Its note is the logged time through which there may be one, in nanoseconds: the present if the cluster was raised to that level, and otherwise 0.
 const EarlierTopics = "*"

@@ -3,7 +3,11 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
+
+	"example.com/rulebook/api/protocol"
 )
 
 // The shipper decides here whether a new archive may begin.
@@ -34,9 +38,13 @@ func (s *shipper) open(ctx context.Context) (*Archive, error) {
 		if err := checkRoom(best); err != nil {
 			return nil, err
 		}
+	case !remembered && !slices.ContainsFunc(best, takesReports):
+		return nil, refusal{fmt.Errorf("no replica would keep the log for %s, or raise an alarm for it: %s", s.Store, best[0].NoRoom)}
 	}
 	return claim(ctx, s.Store, best[0].Cluster)
 }
+
+func takesReports(r source) bool { return !strings.HasSuffix(r.NoRoom, protocol.TooManyArchives) }
 
 // checkRoom refuses to begin an archive whose archiver could not be away without a gap, or a stop.
 func checkRoom(serving []source) error {

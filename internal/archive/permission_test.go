@@ -88,3 +88,28 @@ func TestANinthArchiveOfOneNameIsNotBegun(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestARetiredArchiveIsNotResumedAsANinth(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	own, err := client.New(l.config)
+	must(t, err)
+	defer own.Close()
+	config := l.configFor(t, folder(t, l.dir), time.Hour, time.Hour)
+	runUntilReady := func() error {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		config.Ready = func(uint64) { stop() }
+		return Run(ctx, config)
+	}
+	must(t, runUntilReady())
+	_, err = own.RetireArchive(t.Context(), "a1", config.Store.String())
+	must(t, err)
+	for _, place := range "abcdefgh" {
+		_, err := own.ReportArchive(t.Context(), "a1", client.ArchiveReport{Name: string(place), Time: 1})
+		must(t, err)
+	}
+	if err := runUntilReady(); err == nil || !strings.Contains(err.Error(), "8 archives") {
+		t.Errorf("it ended with %v", err)
+	}
+}

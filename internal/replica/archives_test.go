@@ -82,3 +82,15 @@ func TestAStatusSaysHowMuchOfAnArchivesBacklogTheLogLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestANameThatStoppedEarlierIsNoSuccessor(t *testing.T) {
+	var as archives
+	as.note(ArchiveReport{Name: "vault", By: "first", Batch: 10, Time: 10, Lasting: true}, 0)
+	as.note(ArchiveReport{Name: "vault", By: "second", Batch: 90, Time: 90, Lasting: true}, 0)
+	if as[1].revoked = true; !as.awaitsSuccessor(as[1]) {
+		t.Error("the log after batch 90 is let go, on the word of a name that stopped at 10")
+	}
+	if as.note(ArchiveReport{Name: "vault", By: "first", Batch: 90, Time: 95, Lasting: true}, 0); as.awaitsSuccessor(as[1]) {
+		t.Error("a name that has taken the archive up again is no successor")
+	}
+}
