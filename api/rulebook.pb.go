@@ -2784,7 +2784,9 @@ type Staged struct {
 	Received uint32                 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
 	Complete bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// One for each voter.
-	Votes         []*Vote `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
+	Votes []*Vote `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
+	// As Description.encoded. Empty until the replica that answers has compiled it.
+	Description   []byte `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2843,6 +2845,13 @@ func (x *Staged) GetComplete() bool {
 func (x *Staged) GetVotes() []*Vote {
 	if x != nil {
 		return x.Votes
+	}
+	return nil
+}
+
+func (x *Staged) GetDescription() []byte {
+	if x != nil {
+		return x.Description
 	}
 	return nil
 }
@@ -6322,12 +6331,13 @@ const file_rulebook_proto_rawDesc = "" +
 	"\breplaces\x18\x06 \x01(\rR\breplaces\x12\x0e\n" +
 	"\x02by\x18\a \x01(\tR\x02by\x12\x16\n" +
 	"\x06lapsed\x18\b \x01(\tR\x06lapsed\x12\x18\n" +
-	"\arequest\x18\t \x01(\fR\arequest\"}\n" +
+	"\arequest\x18\t \x01(\fR\arequest\"\x9f\x01\n" +
 	"\x06Staged\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\rR\breceived\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12'\n" +
-	"\x05votes\x18\x04 \x03(\v2\x11.rulebook.v1.VoteR\x05votes\"\x82\x01\n" +
+	"\x05votes\x18\x04 \x03(\v2\x11.rulebook.v1.VoteR\x05votes\x12 \n" +
+	"\vdescription\x18\x05 \x01(\fR\vdescription\"\x82\x01\n" +
 	"\x04Vote\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +

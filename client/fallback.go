@@ -13,28 +13,53 @@ import (
 )
 
 // A module may name timers that no rollback may stop. The cluster does not look at that, so nothing holds up a failed probation.
-// Instead the module does not follow rules that lack them, and no such rules are brought back by hand.
+// Instead the module does not follow rules that lack them, and no such rules are brought in by hand after it.
 
 // CodeUnsafeFallback is the code of an upgrade or a rollback that could stop timers which a module needs to keep running.
 const CodeUnsafeFallback = "unsafe_fallback"
 
-// checkFallback refuses a module that may not follow the active version, or may not return after a later one.
+// checkFallback refuses a module that may not follow the active version, or would stop a timer that some version needs.
 func (u *upgrade) checkFallback(ctx context.Context, active uint32) error {
 	if u.options.AnyFallback || u.astray || active != u.options.Replaces {
 		return nil
 	}
-	if err := u.client.judgeFallback(ctx, active, u.module, "these rules"); err != nil {
+	next, err := u.describeStaged(ctx)
+	if err != nil {
 		return err
 	}
-	if err := u.checkUnproven(ctx, active); err != nil {
+	needs, err := needsOf(u.module, next, "these rules")
+	if err == nil && len(needs.Timers) > 0 {
+		if err = u.follows(ctx, active, needs); err == nil {
+			err = u.checkUnproven(ctx, active, needs)
+		}
+	}
+	if err != nil {
 		return err
 	}
-	return u.client.checkReturn(ctx, u.Module)
+	return u.client.checkStopped(ctx, u.Module, next)
+}
+
+// describeStaged returns nil if the replica has not compiled the module, or is of release 1.3.0.
+func (u *upgrade) describeStaged(ctx context.Context) (*Description, error) {
+	state, err := u.look(ctx)
+	if encoded := state.GetStaged().GetDescription(); len(encoded) > 0 {
+		return plain.share(encoded)
+	}
+	return nil, err
+}
+
+// follows refuses a version that could not safely return after the module.
+func (u *upgrade) follows(ctx context.Context, version uint32, needs needs) error {
+	d, _, err := u.client.Describe(ctx, version)
+	if err != nil {
+		return err
+	}
+	return needs.judge(d, fmt.Sprint("those of version ", version))
 }
 
 // checkUnproven looks behind each version that has yet to pass its probation, since that begins again if the version returns.
-func (u *upgrade) checkUnproven(ctx context.Context, active uint32) error {
-	if needs, _ := schema.FallbackIn(u.module); len(needs.Timers) == 0 || u.options.terms().Window == 0 {
+func (u *upgrade) checkUnproven(ctx context.Context, active uint32, needs needs) error {
+	if u.options.terms().Window == 0 {
 		return nil
 	}
 	versions, err := u.client.versions(ctx)
@@ -49,7 +74,7 @@ func (u *upgrade) checkUnproven(ctx context.Context, active uint32) error {
 			n--
 		}
 		if n > 0 {
-			err = u.client.judgeFallback(ctx, n, u.module, "these rules")
+			err = u.follows(ctx, n, needs)
 		}
 	}
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == CodeUnsafeFallback {
@@ -59,33 +84,57 @@ func (u *upgrade) checkUnproven(ctx context.Context, active uint32) error {
 	return err
 }
 
-// checkReturn refuses a module that has been a version, if a later one needs timers that it lacks.
-func (c *Client) checkReturn(ctx context.Context, module string) error {
+// checkStopped refuses a module that lacks a timer of the active rules, if any version of its layout needs that.
+// Its description, next, may be nil if it has been a version.
+func (c *Client) checkStopped(ctx context.Context, module string, next *Description) error {
 	versions, err := c.versions(ctx)
-	first := slices.IndexFunc(versions, func(v *api.Version) bool { return v.Module == module })
-	if first < 0 || versions[len(versions)-1].Module == module {
-		return err
-	}
-	returning, number, err := c.Describe(ctx, versions[first].Number)
 	if err != nil {
 		return err
 	}
-	seen := map[string]bool{module: true}
-	for _, v := range slices.Backward(versions[first+1:]) {
-		if seen[v.Module] {
+	title := "these rules"
+	if first := slices.IndexFunc(versions, func(v *api.Version) bool { return v.Module == module }); first >= 0 {
+		title = fmt.Sprint("those of version ", versions[first].Number)
+		next, _, err = c.Describe(ctx, versions[first].Number)
+	}
+	if err != nil || next == nil {
+		return err
+	}
+	active, _, err := c.Describe(ctx, versions[len(versions)-1].Number)
+	if err != nil {
+		return err
+	}
+	goesOn := func(timer string) bool {
+		_, runs := active.Timer(timer)
+		_, stays := next.Timer(timer)
+		return stays || !runs
+	}
+	loses := func(d *Description) bool {
+		return slices.ContainsFunc(d.Timers, func(t schema.Timer) bool { return !goesOn(t.Name) })
+	}
+	if !loses(active) {
+		return nil
+	}
+	seen := map[string]bool{}
+	for _, v := range slices.Backward(versions) {
+		if seen[v.Module] || v.Layout != next.Layout {
 			continue
 		}
 		seen[v.Module] = true
-		later, _, err := c.Describe(ctx, v.Number)
+		d, _, err := c.Describe(ctx, v.Number)
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(later.Timers, func(t schema.Timer) bool { return !slices.Contains(returning.Timers, t) }) {
+		if !loses(d) {
 			continue
 		}
 		code, err := c.Download(ctx, v.Number)
+		if err != nil {
+			return err
+		}
+		needs, err := needsOf(code, d, fmt.Sprint("the rules of version ", v.Number))
 		if err == nil {
-			err = c.judgeFallback(ctx, number, code, fmt.Sprint("the rules of version ", v.Number))
+			needs.Timers = slices.DeleteFunc(needs.Timers, goesOn)
+			err = needs.judge(next, title)
 		}
 		if err != nil {
 			return err
@@ -94,20 +143,27 @@ func (c *Client) checkReturn(ctx context.Context, module string) error {
 	return nil
 }
 
-func (c *Client) judgeFallback(ctx context.Context, version uint32, module []byte, title string) error {
-	needs, err := schema.FallbackIn(module)
+// needs are what the rules with this title ask of others.
+type needs struct {
+	schema.Fallback
+	title string
+}
+
+// needsOf trusts the layout in a module's section only if its description, d, is nil.
+func needsOf(module []byte, d *Description, title string) (needs, error) {
+	f, err := schema.FallbackIn(module)
 	if err != nil {
-		return &Error{Code: CodeUnsafeFallback, Message: fmt.Sprintf("the section %s of %s is malformed: %v", schema.FallbackSection, title, err)}
+		return needs{}, &Error{Code: CodeUnsafeFallback, Message: fmt.Sprintf("the section %s of %s is malformed: %v", schema.FallbackSection, title, err)}
 	}
-	if len(needs.Timers) == 0 {
-		return nil
+	if d != nil {
+		f.Layout = d.Layout
 	}
-	d, _, err := c.Describe(ctx, version)
-	if err != nil {
-		return err
-	}
-	if lacking := needs.Lacking(d); len(lacking) > 0 {
-		message := fmt.Sprintf("%s have timers that must go on after a rollback, and those of version %d lack them: %s. %s", title, version, strings.Join(lacking, ", "), needs.Advice)
+	return needs{f, title}, nil
+}
+
+func (n needs) judge(d *Description, title string) error {
+	if lacking := n.Lacking(d); len(lacking) > 0 {
+		message := fmt.Sprintf("%s have timers that must go on after a rollback, and %s lack them: %s. %s", n.title, title, strings.Join(lacking, ", "), n.Advice)
 		return &Error{Code: CodeUnsafeFallback, Message: message}
 	}
 	return nil

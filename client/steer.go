@@ -87,7 +87,7 @@ func (c *Client) Rollback(ctx context.Context, replaces uint32) (index uint64, e
 		return 0, voided(state.Schedule)
 	}
 	if state.Active.GetNumber() == replaces && state.Fallback != nil {
-		if err := c.checkReturn(ctx, state.Fallback.Module); err != nil {
+		if err := c.checkStopped(ctx, state.Fallback.Module, nil); err != nil {
 			return 0, err
 		}
 	}

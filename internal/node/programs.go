@@ -88,6 +88,16 @@ func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	}
 }
 
+// Compiled returns a module's encoded description, or nil if it is not compiled here.
+func (n *Node) Compiled(module protocol.Hash) []byte {
+	n.programs.mu.Lock()
+	defer n.programs.mu.Unlock()
+	if p := n.programs.byHash[module]; p != nil && p.finished() && p.err == nil {
+		return p.Description().Bytes()
+	}
+	return nil
+}
+
 // spareCalls runs a compilation that somebody waits for. On one core it yields only while the replica serves, since it yields to other programs too.
 func (ps *programs) spareCalls(compile func()) {
 	if size.Small() && !ps.serving() {

@@ -157,6 +157,9 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 		Migration: migrationOf(catalog),
 		Schedule:  scheduleOf(catalog.Schedule),
 	}
+	if reply.Staged != nil {
+		reply.Staged.Description = s.backend.Compiled(module)
+	}
 	countWhatCallsPassed(reply.Migration, s.backend.Status().Migration)
 	if reply.Migration != nil && connOf(ctx).member.Role != cluster.Operator {
 		reply.Migration.StuckKeys = nil
