@@ -393,7 +393,7 @@ func (u *upgrade) checkProbation(state *api.ProgressReply) error {
 	case active.Number == u.Version+1 && active.Why == string(protocol.ByProbation):
 		outcome = fmt.Sprintf("the rules of version %d have returned, as version %d", active.Restores, active.Number)
 	case active.Number == u.Version && active.Probation.GetVerdict() == string(protocol.ProbationFailed):
-		outcome = "the previous rules cannot return, so it is still active, and any sweep is paused"
+		outcome = "the previous rules cannot return, or fail those calls too, so it is still active, and any sweep is paused"
 	default:
 		return nil
 	}

@@ -34,8 +34,26 @@ A change of layout has no shadow, since the old rules cannot run.
 | **Keep the calls, and follow them once one fails under both versions** | Chosen. It costs 22 ms, and the verdicts are those of a whole shadow |
 
 We first guessed that the last would need every entry that each call had read. It needs only each entry from before its first write, since the state still has the others.
-The call that fails pays for those before it: 93 ms after 10,000 such requests. A long probation pays that once too, and then follows each call at once.
+At first the call that failed paid for all those before it: 93 ms after 10,000 such requests, and 635 ms after 9,000 calls of ten keys each.
+
+**Catching up** without [holding up the calls](bugs/shadow-holds-up-every-call.md).
+
+| Way | Why not, or why |
+|---|---|
+| Refuse the failing call until the shadow has caught up | It changes an answer, and the resends come at once |
+| Leave out the failures that come meanwhile | A version could pass with more than it is allowed |
+| A slice for each call | The calls of one batch add up to the same wait |
+| **A slice for each stretch of logged time, with the failed call queued behind the writes** | Chosen. The verdicts are the same, and come later |
+
+**When it cannot tell.** Any bounded shadow can be filled, and no proven code can say what a repaired pass should have written.
+
+| Such a failure | Why not, or why |
+|---|---|
+| Counts, unless it comes on blank rows too | Tried first. [One caller rolls back a sound version](bugs/job-or-full-shadow-lets-one-caller-roll-back.md) |
+| Is excused | Rules that spoil rows pass |
+| Counts if two callers have it | A sole gateway is one caller |
+| Is avoided, by keeping only the entries that differ | After a change of prices, every charged account differs |
+| **Fails the probation, but does not by itself roll back** | Chosen. The cluster says what it knows, and the operator decides |
 
 **What stays.** A call that fails only because a new price left another balance counts, since a spoilt row is no different. So does bad input on a row that only the new rules would have made.
-A shadow beyond 32 MiB may lack a spoilt row, so the call must then fail on blank rows as well. [A job runs in the shadow too](bugs/job-or-full-shadow-lets-one-caller-roll-back.md), so rows that it spoils are excused.
-After the repair of a migration or a job every failure counts, since no proven code can say what that pass should have written.
+[A job runs in the shadow too](bugs/job-or-full-shadow-lets-one-caller-roll-back.md), so rows that it spoils are excused. The command that starts a job or a drop still has the shadow catch up in one go, since the pass will overwrite what the deferred calls read.

@@ -112,7 +112,7 @@ func (m *Machine) acceptCall(o *order, e *execution) error {
 	if e.reports {
 		m.reportFailures(e.failures)
 	}
-	if err := m.watchAndFollow(o, e); err != nil {
+	if err := m.watch(o, e); err != nil {
 		return err
 	}
 	if e.wake {
@@ -130,21 +130,6 @@ func (m *Machine) acceptCall(o *order, e *execution) error {
 	m.fuel = e.fuel
 	m.effort.count(e)
 	return nil
-}
-
-// watchAndFollow takes a call or a wake into the probation and its shadow. After an error nothing has changed.
-func (m *Machine) watchAndFollow(o *order, e *execution) (err error) {
-	if m.shadow.of == 0 {
-		return m.watch(o, e)
-	}
-	before := m.shadow
-	if m.shadow, err = m.shadowAfter(o, e); err == nil {
-		err = m.watch(o, e)
-	}
-	if err != nil {
-		m.shadow = before
-	}
-	return err
 }
 
 // advance counts a command, and links its receipt and the state's sums into the chain.

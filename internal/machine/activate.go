@@ -240,6 +240,7 @@ func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64) {
 	old := &versions[len(versions)-2]
 	if old.Last = last; old.Probation.Verdict == protocol.ProbationRunning {
 		old.Probation.Verdict, old.Probation.Tally, m.tally = protocol.ProbationCutShort, m.tally, protocol.Tally{}
+		old.Probation.Calls -= min(m.shadow.questions, old.Probation.Calls) // Those prove nothing, since they have no answer.
 	}
 	m.methods = methodCounts{}
 	u.setVersions(versions, append(slices.Clip(u.modules), mod))

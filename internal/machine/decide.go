@@ -69,7 +69,7 @@ func (m *Machine) administer(d *draft) (err error) {
 		err = m.obey(&m.block.other, d)
 	}
 	if err == nil && m.shadow.of != 0 && before.migration == nil && m.upgrades.migration != nil {
-		m.shadow, err = m.shadowThroughPass()
+		err = m.shadowThroughPass()
 	}
 	if err != nil {
 		m.upgrades = before

@@ -6,53 +6,76 @@ import (
 	"example.com/rulebook/internal/machine/table"
 )
 
-// A deferred command is one that a shadow has yet to follow. They make a list, newest first, which is never changed in place.
-type deferred struct {
-	encoded []byte
-	earlier *deferred
-	chain   table.Sum // of it and those
-}
-
 // A cue is what the proven rules need to follow a command. With no method, it only runs the timers of the key in its args.
 type cue struct {
 	instant
 	method, by, args []byte
+
+	// A question is a call that they have failed on the state's rows. They only try it, and store nothing.
+	question bool
+	rows     []byte // of a question: see rowsMet
 }
 
 func (c *cue) encode() []byte {
-	e := make(encoder, 0, 32+len(c.method)+len(c.by)+len(c.args))
+	e := make(encoder, 0, 32+len(c.method)+len(c.by)+len(c.args)+len(c.rows))
 	e.uint32(c.version)
 	e.int64(c.time)
 	for _, field := range [][]byte{c.method, c.by, c.args} {
 		e.string(string(field))
 	}
-	return e
+	e.flag(c.question)
+	return append(e, c.rows...)
 }
 
 func decodeCue(encoded []byte) cue {
 	d := decoder{rest: encoded}
-	return cue{instant{d.uint32(), d.int64()}, d.bytes(), d.bytes(), d.bytes()}
+	return cue{instant{d.uint32(), d.int64()}, d.bytes(), d.bytes(), d.bytes(), d.flag(), d.all()}
 }
 
-func (q *deferred) with(encoded []byte, seed uint64) *deferred {
-	return &deferred{encoded, q, table.Hash(encoded, seed+q.sum().Lo)}
+// deferred is a queue of the cues that a shadow has yet to follow. Copies share its memory, which is never changed in place.
+type deferred struct {
+	older       [][]byte
+	newer       *cueList
+	first, next uint64 // numbers of cues, which put their order in the sum
+	sum         table.Sum
 }
 
-func (q *deferred) sum() table.Sum {
-	if q == nil {
-		return table.Sum{}
+// A cueList has the newest first.
+type cueList struct {
+	encoded []byte
+	earlier *cueList
+}
+
+func (q *deferred) empty() bool { return q.first == q.next }
+
+func (q *deferred) push(encoded []byte, seed uint64) {
+	q.newer, q.sum = &cueList{encoded, q.newer}, q.sum.Plus(table.Hash(encoded, seed+q.next))
+	q.next++
+}
+
+// pop needs the queue not to be empty.
+func (q *deferred) pop(seed uint64) []byte {
+	if len(q.older) == 0 {
+		q.older, q.newer = q.oldestFirst(), nil
 	}
-	return q.chain
+	encoded := q.older[0]
+	q.older, q.sum = q.older[1:], q.sum.Minus(table.Hash(encoded, seed+q.first))
+	if q.first++; q.empty() {
+		*q = deferred{}
+	}
+	return encoded
 }
 
-func (q *deferred) oldestFirst() (all [][]byte) {
-	for ; q != nil; q = q.earlier {
-		all = append(all, q.encoded)
+func (q *deferred) oldestFirst() [][]byte {
+	all := append(make([][]byte, 0, q.next-q.first), q.older...)
+	for l := q.newer; l != nil; l = l.earlier {
+		all = append(all, l.encoded)
 	}
-	slices.Reverse(all)
+	slices.Reverse(all[len(q.older):])
 	return all
 }
 
 func (s *shadow) postpone(encoded []byte, seed uint64) {
-	s.deferred, s.bytes = s.deferred.with(encoded, seed), s.bytes+quotaBytes(nil, len(encoded))
+	s.deferred.push(encoded, seed)
+	s.bytes += quotaBytes(nil, len(encoded))
 }

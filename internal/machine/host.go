@@ -35,7 +35,6 @@ type host struct {
 	place      uint32 // the version under which the call or the step has its place
 	binding    *binding
 	converting []uint8 // the tables that a conversion may not use
-	blankRows  bool    // each row that exists reads as a zero one: see Machine.failedBefore
 	held       *[]byte
 	events     entry.Events
 }
@@ -74,16 +73,8 @@ func (h *host) Row(key []byte, table int) ([]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	value, found := h.rowOf(e, id)
+	value, found := e.Row(id)
 	return value, found, nil
-}
-
-func (h *host) rowOf(e *working, id uint8) (value []byte, found bool) {
-	value, found = e.Row(id)
-	if h.blankRows {
-		return nil, found
-	}
-	return value, found
 }
 
 func (h *host) PutRow(key []byte, table int, value []byte) error {

@@ -77,12 +77,12 @@ func (m *Machine) countRecent(e *execution) {
 }
 
 // compare counts a call towards its method's trial, and fails the probation if it makes a jump. After an error nothing has changed.
-func (m *Machine) compare(o *order, e *execution, tally protocol.Tally) (jumped bool, err error) {
+func (m *Machine) compare(position int, by outcomes.Caller, call protocol.Outcomes, o *order, tally protocol.Tally) (jumped bool, err error) {
 	if len(m.methods.trials) == 0 {
 		return false, nil
 	}
-	trial := m.methods.trials[e.position]
-	outcome := trial.Count(e.caller, e.counted(), m.methods.limits, func() (opinion outcomes.Opinion) {
+	trial := m.methods.trials[position]
+	outcome := trial.Count(by, call, m.methods.limits, func() (opinion outcomes.Opinion) {
 		opinion, err = m.secondOpinion(o)
 		return opinion
 	})
@@ -90,11 +90,25 @@ func (m *Machine) compare(o *order, e *execution, tally protocol.Tally) (jumped 
 		return false, err
 	}
 	if outcome == "" {
-		m.methods.trials[e.position] = trial
+		m.methods.trials[position] = trial
 		return false, nil
 	}
-	method := m.upgrades.active().Description.Methods[e.position].Name
+	method := m.upgrades.active().Description.Methods[position].Name
 	return true, m.failProbation(tally, protocol.Jump{Method: method, Outcome: outcome, Before: trial.Before, Now: trial.Now})
+}
+
+// compareFindings counts them in a copy of the trials. Only a declined call needs its order, for a second opinion.
+func (m *Machine) compareFindings(findings []finding, tally protocol.Tally) (jumped bool, err error) {
+	if len(findings) > 0 {
+		m.methods.trials = slices.Clone(m.methods.trials)
+	}
+	for _, f := range findings {
+		position, _ := m.upgrades.active().Description.Method(string(f.method))
+		if jumped, err = m.compare(position, callerOf(f.by, m.seed), protocol.Outcomes{Calls: 1, Failed: 1}, nil, tally); jumped || err != nil {
+			break
+		}
+	}
+	return jumped, err
 }
 
 // trialsFor returns the counts with which the version of an activation begins. Methods are paired by name.

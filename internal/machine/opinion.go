@@ -60,31 +60,7 @@ func (c *Catalog) provenReferee() *Version {
 	return nil
 }
 
-// failedBefore reports whether a call would have failed with no upgrade: proven rules fail it too, and still do on the rows
-// that they would have written. If some of those may be unknown, it must fail on blank rows as well.
-func (m *Machine) failedBefore(o *order) (bool, error) {
-	if m.shadow.of == 0 {
-		return false, nil
-	}
-	if fail, err := m.refereesFail(o); !fail {
-		return false, err
-	}
-	s := m.understudy()
-	if err := s.catchUp(); err != nil {
-		return false, err
-	}
-	m.shadow = s.shadow
-	if outcome, err := s.run(o); err != nil || outcome != Failed || s.lackedARow() {
-		return false, err
-	}
-	if !s.partial {
-		return true, nil
-	}
-	s.tx.blankRows = true
-	defer func() { s.tx.blankRows = false }()
-	return m.refereesFail(o)
-}
-
+// refereesFail reports whether the earlier rules fail a call too, on the rows as they are.
 func (m *Machine) refereesFail(o *order) (bool, error) {
 	opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed })
 	return opinion == outcomes.WouldNotAccept, err

@@ -11,10 +11,15 @@ import (
 // A shadow holds the entries that were written during a probation, as the proven rules would have left them. It is part of the
 // state, and is never changed in place, so a head needs no copy of it. The zero value is no shadow. understudy.go keeps it.
 type shadow struct {
-	of       uint32 // the version with those rules
-	fuel     int64  // of all the commands that it has followed or deferred
-	partial  bool   // it may lack an entry that unproven rules have written
-	deferred *deferred
+	of      uint32 // the version with those rules
+	fuel    int64  // of all the commands that it has followed or deferred
+	partial bool   // it may lack an entry that unproven rules have written
+
+	questions uint32 // among the deferred commands, of the active version
+	unclear   uint32 // failures of the active version that it could neither blame nor excuse
+	restedAt  int64  // the logged time at which it has saved up a whole slice again
+
+	deferred deferred
 	bytes    int64
 	sum      table.Sum
 	root     *shadowNode
@@ -118,7 +123,11 @@ func (s *shadow) encodeSummary(e *encoder, level int) {
 		e.uint32(s.of)
 		e.int64(s.fuel)
 		e.flag(s.partial)
-		e.sum(s.sum.Plus(s.deferred.sum()))
+		e.uint32(s.questions)
+		e.uint32(s.unclear)
+		e.int64(s.restedAt)
+		e.uint64(s.deferred.first)
+		e.sum(s.sum.Plus(s.deferred.sum))
 	}
 }
 
@@ -146,6 +155,9 @@ func (s *shadow) decode(d *decoder, u *upgrades, seed uint64) {
 		return
 	}
 	s.of, s.fuel, s.partial = d.uint32(), d.int64(), d.flag()
+	s.questions, s.unclear, s.restedAt = d.uint32(), d.uint32(), d.int64()
+	s.deferred.first = d.uint64()
+	s.deferred.next = s.deferred.first
 	sum := d.sum()
 	if s.of != 0 {
 		for range d.count() {
@@ -155,7 +167,7 @@ func (s *shadow) decode(d *decoder, u *upgrades, seed uint64) {
 			s.postpone(bytes.Clone(d.bytes()), seed)
 		}
 	}
-	d.require(s.sum.Plus(s.deferred.sum()) == sum && int(s.of) < len(u.versions))
+	d.require(s.sum.Plus(s.deferred.sum) == sum && int(s.of) < len(u.versions))
 }
 
 // intact hashes it all afresh.
@@ -164,9 +176,9 @@ func (s *shadow) intact(seed uint64) bool {
 	for _, h := range s.root.appendAll(nil) {
 		sum = sum.Plus(h.sum(seed))
 	}
-	var again *deferred
+	again := deferred{first: s.deferred.first, next: s.deferred.first}
 	for _, encoded := range s.deferred.oldestFirst() {
-		again = again.with(encoded, seed)
+		again.push(encoded, seed)
 	}
-	return sum == s.sum && again.sum() == s.deferred.sum()
+	return sum == s.sum && again.sum == s.deferred.sum
 }

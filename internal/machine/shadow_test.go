@@ -42,8 +42,12 @@ func startPlansAt(t *testing.T, level int) plans {
 }
 
 func (p plans) upgrade(variant string, flags ...string) {
+	p.upgradeOn(protocol.Terms{Window: 1_000_000, Allowed: 100}, variant, flags...)
+}
+
+func (p plans) upgradeOn(terms protocol.Terms, variant string, flags ...string) {
 	commands := upgradeCommands(p.Machine, bytes.Replace(p.wasm, []byte("variant=_"), []byte("variant="+variant), 1), flags)
-	commands[len(commands)-1].Probation = protocol.Terms{Window: 1_000_000, Allowed: 100}
+	commands[len(commands)-1].Probation = terms
 	apply(p.t, p.Machine, commands...)
 }
 
@@ -69,7 +73,35 @@ func (p plans) outlasts(key string) bool {
 			p.t.Fatalf("a charge got %+v", r)
 		}
 	}
+	p.awaitAnswers()
 	return p.Catalog().Active().Number == version
+}
+
+// awaitAnswers sends a call that writes nothing every 2 ms, until the shadow has no questions. It fails if any runs over 1,000 others again.
+func (p plans) awaitAnswers() {
+	for began := p.Time(); p.shadow.questions > 0; {
+		before := p.deferred()
+		p.rush(1, "look", `"plan": 0`)
+		if ran := before - p.deferred(); p.shadow.of != 0 && ran > 1000 {
+			p.t.Fatalf("one call ran %d others again", ran)
+		}
+		if p.Time()-began > 4*second {
+			p.t.Fatal("the shadow does not catch up")
+		}
+	}
+}
+
+func (p plans) deferred() int { return int(p.shadow.deferred.next - p.shadow.deferred.first) }
+
+func (p plans) verdict(version int) protocol.Verdict {
+	return p.Catalog().Versions[version-1].Probation.Verdict
+}
+
+// fill writes until the shadow lacks an entry.
+func (p plans) fill() {
+	for key := 0; !p.shadow.partial; key++ {
+		p.choose(fmt.Sprintf("%0200d", key), 0)
+	}
 }
 
 func (p plans) choose(key string, plan int) {
@@ -112,7 +144,7 @@ func TestNoWriteRunsTwiceUntilACallFailsUnderBothVersions(t *testing.T) {
 	p := startPlans(t)
 	p.upgrade("u")
 	p.rush(writes, "choose", `"plan": 1`)
-	if waiting := len(p.shadow.deferred.oldestFirst()); waiting != writes {
+	if waiting := p.deferred(); waiting != writes {
 		t.Errorf("the shadow has followed %d writes", writes-waiting)
 	}
 	p.Machine = restore(t, save(t, p.Snapshot()), p.options)
@@ -124,15 +156,48 @@ func TestNoWriteRunsTwiceUntilACallFailsUnderBothVersions(t *testing.T) {
 
 func TestNoCallPaysForThousandsThatTheShadowHasDeferred(t *testing.T) {
 	p := startPlans(t)
-	if known.Bug(t, "one call ran .* others again") {
-		return
-	}
 	p.upgrade("d")
 	p.rush(9000, "choose", `"plan": 1`)
-	before := len(p.shadow.deferred.oldestFirst())
-	receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "0"}`))
-	if ran := before - len(p.shadow.deferred.oldestFirst()); ran > 1000 {
-		t.Errorf("one call ran %d others again", ran)
+	before := p.deferred()
+	for range 101 {
+		receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "0"}`))
+	}
+	if ran := before - p.deferred(); ran > 1000 {
+		t.Errorf("one moment's calls ran %d others again", ran)
+	}
+	if p.awaitAnswers(); p.verdict(2) != protocol.ProbationRunning || p.tally.Failures > 0 {
+		t.Errorf("bad input led to %s, with %+v", p.verdict(2), p.tally)
+	}
+}
+
+func TestNoCallPaysForThousandsInALongProbation(t *testing.T) {
+	p := startPlans(t)
+	p.upgrade("d")
+	for key, waiting := 0, 0; key == 0 || waiting > 0; key++ {
+		p.choose(fmt.Sprintf("%0200d", key), 1)
+		before := waiting
+		if waiting = p.deferred(); before > waiting+1000 || p.shadow.partial {
+			t.Fatalf("one call took the deferred ones from %d to %d, and the shadow is partial: %v", before, waiting, p.shadow.partial)
+		}
+	}
+}
+
+func TestAProbationAwaitsItsShadowsAnswers(t *testing.T) {
+	for variant, want := range map[string]protocol.Verdict{"d": protocol.ProbationPassed, "u": protocol.ProbationFailed} {
+		p := startPlans(t)
+		p.choose("a", 2)
+		p.upgradeOn(protocol.Terms{Window: 5001}, variant)
+		p.rush(5000, "choose", `"plan": 1`)
+		receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": %q, "parts": 1}`, map[string]string{"d": "a", "u": "4999"}[variant]))
+		if p.verdict(2) != protocol.ProbationRunning {
+			t.Fatalf("variant %s has %s at once", variant, p.verdict(2))
+		}
+		p.Machine = restore(t, save(t, p.Snapshot()), p.options)
+		defer p.Close()
+		p.choose("a", 0) // The answer is about the rows as they were.
+		if p.awaitAnswers(); p.verdict(2) != want {
+			t.Errorf("variant %s has %s", variant, p.verdict(2))
+		}
 	}
 }
 
@@ -145,7 +210,8 @@ func TestARushOfWritesClearsNoSpoiltRow(t *testing.T) {
 		writes = append(writes, call(t, p.Machine, "choose", `{"key": "%d"}`, i%101))
 	}
 	apply(t, p.Machine, writes...)
-	if p.rush(101, "charge", `"parts": 2`); p.Catalog().Active().Number == 2 {
+	p.rush(101, "charge", `"parts": 2`)
+	if p.awaitAnswers(); p.Catalog().Active().Number == 2 {
 		t.Error("the version has stayed")
 	}
 }
@@ -172,28 +238,56 @@ func TestARaiseExcusesNoRowThatWasSpoiltBeforeIt(t *testing.T) {
 
 func TestAnOldFlawIsExcusedThoughTheShadowIsFull(t *testing.T) {
 	p := startPlans(t)
-	if known.Bug(t, "the sound version was rolled back") {
-		return
-	}
 	p.choose("a", 2)
 	p.upgrade("d")
-	for key := 0; key < mostShadowBytes/200 && !p.shadow.partial; key++ {
-		p.choose(fmt.Sprintf("%0200d", key), 1)
-	}
-	if !p.outlasts("a") {
+	if p.fill(); !p.outlasts("a") {
 		t.Error("the sound version was rolled back")
+	}
+}
+
+func TestAFullShadowPassesNoSpoiltRow(t *testing.T) {
+	for _, early := range []bool{true, false} {
+		p := startPlans(t)
+		if p.upgrade("u"); early {
+			p.choose("a", 1)
+		}
+		p.fill()
+		late := fmt.Sprintf("%0200s", "late")
+		if p.choose(late, 1); early {
+			receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": 1}`))
+		}
+		if stays := p.outlasts(late); stays == early || p.verdict(2) != protocol.ProbationFailed {
+			t.Errorf("with a spoilt row in the shadow: %v, the version has %s, and stays: %v", early, p.verdict(2), stays)
+		}
 	}
 }
 
 func TestAnOldFlawIsExcusedAfterTheRepairOfAJob(t *testing.T) {
 	p := startPlans(t)
-	if known.Bug(t, "the sound repair was rolled back") {
-		return
-	}
 	p.choose("a", 2)
+	p.choose("b", 0)
 	p.promote()
 	if p.upgrade("d", "repair"); !p.outlasts("a") {
 		t.Error("the sound repair was rolled back")
+	}
+	// The repair's job might have spoilt that row, so it goes no further until the operator says so.
+	if c := p.Catalog(); p.verdict(2) != protocol.ProbationFailed || !c.Migration.Paused || c.RepairNeeded {
+		t.Errorf("the repair has %s, and its job is %+v", p.verdict(2), c.Migration)
+	}
+	if apply(t, p.Machine, Command{Kind: Resume}, Command{Kind: Sweep}); p.Catalog().Migration != nil {
+		t.Errorf("the job is still %+v", p.Catalog().Migration)
+	}
+}
+
+func TestAShadowThatOverflowsWhileItIsBehindBlamesNoCall(t *testing.T) {
+	p := startPlans(t)
+	p.choose("a", 2)
+	p.upgradeOn(protocol.Terms{Window: 1_000_000}, "d")
+	p.rush(5000, "choose", `"plan": 1`)
+	receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": 1}`))
+	p.shadow.bytes += mostShadowBytes
+	if p.choose("a", 0); p.Catalog().Active().Number != 2 || p.verdict(2) != protocol.ProbationFailed {
+		t.Errorf("version 2 has %s, and version %d is active", p.verdict(2), p.Catalog().Active().Number)
 	}
 }
 
@@ -215,5 +309,19 @@ func TestAShadowHoldsWhatAMapWould(t *testing.T) {
 		if got := len(s.root.appendAll(nil)); got != len(want) || !s.intact(1) || !before.intact(1) {
 			t.Fatalf("it has %d entries of %d, or a wrong sum", got, len(want))
 		}
+	}
+}
+
+func TestTheStartOfAJobPaysForNoThousandsThatTheShadowHasDeferred(t *testing.T) {
+	p := startPlans(t)
+	if known.Bug(t, "one command ran .* calls again") {
+		return
+	}
+	p.upgrade("d")
+	p.rush(9000, "choose", `"plan": 1`)
+	before := p.deferred()
+	receiptOf(t, p.Machine, Command{Kind: Job, JobID: "1", Name: "promote"})
+	if ran := before - p.deferred(); ran > 1000 {
+		t.Errorf("one command ran %d calls again", ran)
 	}
 }

@@ -172,7 +172,7 @@ func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	value, found := tx.rowOf(e, entry.Records)
+	value, found := e.Row(entry.Records)
 	return value, found, nil
 }
 

@@ -1,8 +1,6 @@
 package machine
 
 import (
-	"slices"
-
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
@@ -13,13 +11,16 @@ import (
 // rules follow a probation's writes, in a shadow of the entries. If they fail the call there too, it would have failed with no upgrade.
 //
 // Most probations meet no such call. So the shadow only keeps each entry as it was before its first write, and defers the commands.
+// Its work holds up every call, so it catches up by slices, and questions.go says what a call that waits for it counts as.
 
-// These bound the shadow, whose work holds up every call. Changing them changes results.
+// These bound the shadow. Changing them changes results.
 const (
 	mostShadowBytes  = 32 << 20
-	mostDeferredFuel = 500_000_000          // from then on it follows each command at once
-	mostShadowFuel   = 2 * mostDeferredFuel // that it burns in one go
+	mostDeferredFuel = 500_000_000          // from then on it catches up, and follows each command at once
+	mostShadowFuel   = 2 * mostDeferredFuel // that it burns when a pass begins
 	leastShadowFuel  = 4000                 // for a command or an entry
+	sliceFuel        = 3_000_000            // that it may save up for catching up
+	nanosForAFuel    = 4                    // of logged time, so it takes about a quarter of one core
 )
 
 // castShadow gives the active version its shadow. One that follows unproven rules inherits theirs.
@@ -30,23 +31,31 @@ func (m *Machine) castShadow() {
 	if active.Probation.Verdict != protocol.ProbationRunning || !release.OnlyNewFailuresCount.At(c.Level) {
 		return
 	}
-	switch proven, g := c.provenReferee(), m.upgrades.migration; {
-	case proven == nil:
-	case g != nil && g.Version > max(proven.Number, g.began): // An unproven repair writes every entry, and no code can stand in for it.
-	default:
-		if active.Restores != 0 || c.unproven(&c.Versions[active.Number-2]) {
-			m.shadow = inherited
-			m.shadow.partial = inherited.partial || inherited.of == 0
-		}
-		m.shadow.of = proven.Number
+	proven := c.provenReferee()
+	if proven == nil {
+		return
 	}
+	if active.Restores != 0 || c.unproven(&c.Versions[active.Number-2]) {
+		m.shadow = inherited
+		m.shadow.partial = inherited.partial || inherited.of == 0
+		m.shadow.questions, m.shadow.unclear = 0, 0
+	}
+	m.shadow.of = proven.Number
+	m.shadow.partial = m.shadow.partial || m.upgrades.passRepairedSince(proven.Number) // It writes every entry, and no code can stand in for it.
+}
+
+// passRepairedSince reports whether the running pass has the code of a repair that came after a version.
+func (u *upgrades) passRepairedSince(version uint32) bool {
+	return u.migration != nil && u.migration.Version > max(version, u.migration.began)
 }
 
 // An understudy is the store of a call that runs in a shadow. It reads the entries that the shadow lacks from the state.
 type understudy struct {
 	*worker
 	shadow
-	burned int64
+	burned   int64
+	lost     bool // an entry, for which the state will soon hold a later one
+	findings []finding
 }
 
 func (m *Machine) understudy() *understudy {
@@ -81,12 +90,15 @@ func (s *understudy) store(r table.Record, exists bool) {
 // lose leaves no stale entry, which could blame a sound row.
 func (s *understudy) lose(key []byte) {
 	s.forget(key, s.seed)
-	s.partial = true
+	s.partial, s.lost = true, true
 }
 
-// shadowAfter returns the shadow that follows a call or a wake which is about to be stored. An error is the host's trouble.
-func (m *Machine) shadowAfter(o *order, e *execution) (_ shadow, err error) {
-	s, now := m.understudy(), m.upgrades.now(o.time)
+// takeIn has the shadow follow a call or a wake which is about to be stored, now or later. An error is the host's trouble.
+func (s *understudy) takeIn(o *order, e *execution, question bool) error {
+	behind, before, now := !s.deferred.empty(), s.shadow.fuel, s.upgrades.now(o.time)
+	if question {
+		s.ask(o)
+	}
 	wrote := !e.wake && !e.readOnly && e.outcome == OK
 	for i := range e.accesses {
 		switch a := &e.accesses[i]; {
@@ -94,7 +106,7 @@ func (m *Machine) shadowAfter(o *order, e *execution) (_ shadow, err error) {
 			continue
 		case s.find(a.Key(), s.seed) == nil:
 			if err := s.preserve(a.Before()); err != nil {
-				return shadow{}, err
+				return err
 			}
 		}
 		if !wrote { // lest more timers pile up than a call may run
@@ -102,12 +114,17 @@ func (m *Machine) shadowAfter(o *order, e *execution) (_ shadow, err error) {
 		}
 	}
 	if wrote {
-		s.owe(cue{now, o.method, o.by, o.args}, e.fuel)
+		s.owe(cue{instant: now, method: o.method, by: o.by, args: o.args}, e.fuel)
 	}
-	if s.shadow.fuel > mostDeferredFuel || s.bytes > mostShadowBytes*3/4 {
-		err = s.catchUp()
+	switch own := s.shadow.fuel - before; {
+	case s.bytes > mostShadowBytes/2: // so that it has caught up before it is full
+		return s.keepUp(behind, o.time, 2*own)
+	case s.shadow.fuel > mostDeferredFuel:
+		return s.keepUp(behind, o.time, own)
+	case s.questions > 0 || s.lost:
+		return s.keepUp(behind, o.time, 0)
 	}
-	return s.shadow, err
+	return nil
 }
 
 func (s *understudy) owe(c cue, fuel int64) {
@@ -115,29 +132,55 @@ func (s *understudy) owe(c cue, fuel int64) {
 	s.shadow.fuel += max(fuel, leastShadowFuel)
 }
 
-// catchUp follows the deferred commands. The state still has each entry that they used and the shadow lacks, since nothing has written it.
-func (s *understudy) catchUp() error {
-	for _, encoded := range s.deferred.oldestFirst() {
-		if s.burned > mostShadowFuel {
-			s.shadow = shadow{of: s.of, fuel: s.shadow.fuel, partial: true}
-			return nil
-		}
+// keepUp follows the latest command, or else one slice of those that are deferred: what the logged time has earned, and some more fuel.
+func (s *understudy) keepUp(behind bool, now, more int64) error {
+	if !behind {
+		return s.catchUp(func() bool { return true })
+	}
+	s.restedAt = max(s.restedAt, now) - more*nanosForAFuel
+	start, allowed := s.burned, sliceFuel-(s.restedAt-now)/nanosForAFuel
+	err := s.catchUp(func() bool { return s.burned-start < allowed && !s.lost })
+	if s.restedAt += (s.burned - start) * nanosForAFuel; s.lost || s.bytes > mostShadowBytes {
+		s.giveUp()
+	}
+	return err
+}
+
+// catchUp follows deferred commands. The state still has each entry that they used and the shadow lacks, since nothing has written it.
+func (s *understudy) catchUp(goesOn func() bool) error {
+	for !s.deferred.empty() && goesOn() {
+		encoded := s.deferred.pop(s.seed)
 		s.bytes -= quotaBytes(nil, len(encoded))
 		if err := s.follow(decodeCue(encoded)); err != nil {
 			return err
 		}
 	}
-	s.deferred = nil
 	return nil
+}
+
+// giveUp begins afresh if any command is still deferred, since the entries that it used may be gone.
+func (s *understudy) giveUp() {
+	if s.deferred.empty() {
+		return
+	}
+	for _, encoded := range s.deferred.oldestFirst() {
+		if c := decodeCue(encoded); c.question && c.version == s.upgrades.active().Number {
+			s.leaveUnclear(c)
+		}
+	}
+	s.shadow = shadow{of: s.of, fuel: s.shadow.fuel, unclear: s.unclear, partial: true}
 }
 
 func (s *understudy) follow(c cue) (err error) {
 	s.standIn, s.asOf = s.of, c.version
 	defer func() { s.standIn, s.asOf = 0, 0 }()
 	o := &order{time: c.time}
-	if o.method, o.by, o.args = c.method, c.by, c.args; len(c.method) > 0 {
+	switch o.method, o.by, o.args = c.method, c.by, c.args; {
+	case c.question:
+		return s.answer(c, o)
+	case len(c.method) > 0:
 		_, err = s.run(o)
-	} else {
+	default:
 		s.tx.reset(s.worker, s, o, new(execution))
 		_, err = s.tx.touch(c.args)
 	}
@@ -154,23 +197,26 @@ func (s *understudy) follow(c cue) (err error) {
 	return nil
 }
 
-// shadowThroughPass returns the shadow after the job or the drop that has just begun, of which the workers have yet to hear.
-// An error is the host's trouble.
-func (m *Machine) shadowThroughPass() (shadow, error) {
+// shadowThroughPass takes the shadow through the job or the drop that has just begun, of which the workers have yet to hear.
+// The next call draws the verdict from what it finds. After an error, which is the host's trouble, nothing has changed.
+func (m *Machine) shadowThroughPass() error {
 	s := m.understudy()
-	if err := s.catchUp(); err != nil {
-		return m.shadow, err
+	if err := s.catchUp(func() bool { return s.burned <= mostShadowFuel }); err != nil {
+		return err
 	}
+	s.giveUp()
 	s.upgrades, s.standIn = m.upgrades, s.of
 	defer func() { s.standIn = 0 }()
 	for _, h := range s.sorted() {
 		if s.burned > mostShadowFuel {
 			s.lose(h.Key)
 		} else if err := s.preserve(h.stamped(s.upgrades.registry.Stamp-1), h.exists); err != nil {
-			return m.shadow, err
+			return err
 		}
 	}
-	return s.shadow, nil
+	m.shadow = s.shadow
+	m.tally.Failures += uint32(len(s.findings))
+	return nil
 }
 
 func (h *shade) stamped(stamp uint32) table.Record {
@@ -198,25 +244,4 @@ func (s *understudy) run(o *order) (Outcome, error) {
 	s.standIn = s.of
 	defer func() { s.standIn = 0 }()
 	return s.runUnder(&s.proven, s.of, o, s)
-}
-
-// lackedARow reports whether the latest run touched a key with a row that the proven rules can read, and only later ones have made.
-// To fail without that row says nothing.
-func (s *understudy) lackedARow() bool {
-	var stored, shaded entry.Entry
-	r := s.upgrades.registry
-	return slices.ContainsFunc(s.tx.touched, func(t touched) bool {
-		h := s.find(t.key, s.seed)
-		record, found, _ := s.recorder.Get(t.key)
-		if h == nil || !found {
-			return false
-		}
-		if shaded.Reset(); r.Decode(&stored, record) != nil || h.exists && r.Decode(&shaded, h.Record) != nil {
-			return true
-		}
-		return slices.ContainsFunc(stored.Rows, func(row entry.Row) bool {
-			_, has := shaded.Row(row.Table)
-			return !has && !r.Tables[row.Table].List && r.hasTable(s.of, row.Table)
-		})
-	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -179,6 +180,9 @@ func probationAlarm(c *machine.Catalog, now time.Time) string {
 		return fmt.Sprintf("%s, so the rules of version %d have returned, as version %d", failed(&c.Versions[v.Number-2]), v.Restores, v.Number)
 	case v.Probation.Verdict == protocol.ProbationFailed:
 		_, obstacle := c.Previous()
+		if obstacle == nil {
+			obstacle = errors.New("the earlier rules fail those calls too. Either the calls are bad, or this version has spoilt their records")
+		}
 		return fmt.Sprintf("%s, and is still active, because %v. Upgrade to corrected rules, with --repair if a migration is running, or accept these with `rulebook migration resume`", failed(v), obstacle)
 	case c.ConversionIsSuspect() && !c.RepairNeeded:
 		return fmt.Sprintf("the rules of version %d failed their probation, and their conversion is still in use. Upgrade with --repair, or accept it with `rulebook migration resume`", c.Migration.Version)

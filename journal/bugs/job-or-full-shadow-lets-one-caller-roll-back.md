@@ -12,4 +12,7 @@
 
 **Cost.** Rows that a job spoils no longer fail a probation. A rollback would neither have stopped that job nor mended them.
 
-**What is left.** The same still happens beyond 32 MiB of entries. To excuse what the shadow lacks [was worse](sampled-shadow-gives-wrong-verdicts.md).
+**Beyond 32 MiB, and after the repair of a pass,** the same still happened. To excuse what the shadow lacks [was worse](sampled-shadow-gives-wrong-verdicts.md).
+Such a failure is now *unclear*. It counts, but if all of a probation's failures are unclear, the version stays active, with an alarm, and a pass that it repaired is paused. The try on blank rows is gone.
+So one caller can raise that alarm, and rules that spoil only rows which the shadow lacks wait for an operator.
+The tests are `TestAnOldFlawIsExcusedThoughTheShadowIsFull`, `TestAnOldFlawIsExcusedAfterTheRepairOfAJob` and `TestAFullShadowPassesNoSpoiltRow`.

@@ -17,4 +17,4 @@ The state machine alone, on two cores of a busy machine, applied 10,000 of Lante
 **Test.** `TestNoWriteRunsTwiceUntilACallFailsUnderBothVersions`.
 
 **Cost.** The first such failure holds up all calls while the shadow catches up: 93 ms at the end of that probation.
-An independent test, by a model, saw 355 and 635 ms on a crowded machine, after 9,000 calls of ten keys each. That is open. To catch up in slices, the verdict on such failures would have to wait.
+An independent test, by a model, saw 355 and 635 ms on a crowded machine, after 9,000 calls of ten keys each. It now [catches up in slices](shadow-holds-up-every-call.md).

@@ -58,6 +58,11 @@ func rent(tx sdk.Tx[Account], c Change) (Account, error) {
 	return *account, nil
 }
 
+func look(tx sdk.Tx[Account], c Change) (Account, error) {
+	account, _ := tx.Get(c.Key)
+	return *account, nil
+}
+
 var accounts = sdk.Records[Account]()
 
 func promote(e sdk.Entry, _ struct{}) {
@@ -72,7 +77,7 @@ func init() {
 	}
 	sdk.Register(sdk.Rules[Account]{
 		Name: "plans", Layout: 1, Parts: []sdk.Part{sdk.Job(accounts, "promote", "", promote)},
-		Methods: []sdk.Method[Account]{sdk.Write("choose", "", choose), sdk.Write("charge", "", charge), sdk.Write("rent", "", rent)},
+		Methods: []sdk.Method[Account]{sdk.Write("choose", "", choose), sdk.Write("charge", "", charge), sdk.Write("rent", "", rent), sdk.Write("look", "", look)},
 	})
 }
 

@@ -1,0 +1,90 @@
+package machine
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/rulebook/internal/machine/entry"
+)
+
+// A call that the proven rules fail too is a question for the shadow. It waits behind the deferred commands, and has one of three answers:
+//
+//   - They do not fail it on their own rows. So the new rules have spoilt a row, and the failure counts.
+//   - They do, and the shadow is whole. So the call would have failed with no upgrade, and is excused.
+//   - They do, but the shadow is partial. Then nothing can tell an old flaw from a spoilt row. The failure counts, but as an unclear one.
+//     Those alone fail a probation without a rollback: any caller could have caused them, so the operator decides.
+
+// A finding is a question whose failure counts.
+type finding struct{ method, by []byte }
+
+// ask queues a call that the referees have just failed.
+func (s *understudy) ask(o *order) {
+	s.owe(cue{s.upgrades.now(o.time), o.method, o.by, o.args, true, s.rowsMet()}, s.tx.fuel)
+	s.questions++
+}
+
+// answer drops a question about an earlier version, whose probation is over.
+func (s *understudy) answer(c cue, o *order) error {
+	if c.version != s.upgrades.active().Number {
+		return nil
+	}
+	outcome, err := s.run(o)
+	if err != nil {
+		return err
+	}
+	s.burned += max(s.tx.fuel+s.spent, leastShadowFuel)
+	if s.questions--; outcome != Failed || s.lackedARow(c.rows) {
+		s.findings = append(s.findings, finding{c.method, c.by})
+	} else if s.partial {
+		s.leaveUnclear(c)
+	}
+	return nil
+}
+
+func (s *understudy) leaveUnclear(c cue) {
+	s.findings = append(s.findings, finding{c.method, c.by})
+	s.unclear++
+}
+
+// rowsMet encodes each key of the latest run, with those of its rows in the state that the proven rules can read. Lists are left out.
+func (s *understudy) rowsMet() []byte {
+	var e encoder
+	var stored entry.Entry
+	r := s.upgrades.registry
+	for i := range s.tx.touched {
+		key := s.tx.touched[i].key
+		if record, found, _ := s.recorder.Get(key); found && r.Decode(&stored, record) == nil {
+			var tables []uint8
+			for _, row := range stored.Rows {
+				if !r.Tables[row.Table].List && r.hasTable(s.of, row.Table) {
+					tables = append(tables, row.Table)
+				}
+			}
+			e.string(string(key))
+			e.string(string(tables))
+		}
+	}
+	return e
+}
+
+// lackedARow reports whether the latest run touched a key with one of those rows, and only later rules have made it.
+// To fail without that row says nothing.
+func (s *understudy) lackedARow(met []byte) bool {
+	var shaded entry.Entry
+	lacks := func(table uint8) bool {
+		_, has := shaded.Row(table)
+		return !has
+	}
+	for d := (decoder{rest: met}); len(d.rest) > 0; {
+		key, tables := d.bytes(), d.bytes()
+		h := s.find(key, s.seed)
+		if shaded.Reset(); h == nil {
+			continue
+		}
+		lacking := h.exists && s.upgrades.registry.Decode(&shaded, h.Record) != nil || slices.ContainsFunc(tables, lacks)
+		if lacking && slices.ContainsFunc(s.tx.touched, func(t touched) bool { return bytes.Equal(t.key, key) }) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,16 @@
+# Once in a probation, all calls waited for up to 0.6 s
+
+**Found by** an independent test of [the deferred shadow](probation-slows-calls-after-a-change-of-prices.md), by a model. No release had it.
+
+**How it showed.** After 9,000 calls of ten keys each, one call that both versions fail held up every other for 355 to 635 ms.
+
+**Cause.** That call had [the shadow](../a-shadow-for-probation.md) follow all the deferred writes, to be judged at once. A long probation did the same when it had deferred too much.
+
+**Fix.** The failed call is queued behind those writes, and judged when the shadow reaches it. The shadow earns its fuel from the logged time, at about a quarter of a core, and saves up at most 750 small calls' worth.
+In a long probation each call also pays for as much as it adds. A version passes only once every such call has been judged.
+
+**Tests.** `TestNoCallPaysForThousandsThatTheShadowHasDeferred`, `TestNoCallPaysForThousandsInALongProbation` and `TestAProbationAwaitsItsShadowsAnswers`.
+
+**Cost.** Rules that spoil rows run for longer, by about four times what the shadow has to do, and it works only as calls come. A shadow that overflows while it is behind begins afresh, and its open questions count as unclear.
+
+**What is left.** The start of a job or a drop during a probation still has it catch up in one go.
