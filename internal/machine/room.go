@@ -37,27 +37,37 @@ func (w *worker) fitSteps(o *order, overlay *table.Overlay, room int64) error {
 	return nil
 }
 
-// wouldMakeRoom runs a call on its keys as far as they have caught up, and reports whether it takes away what their steps have added.
-// One that does not succeed may do so after the other steps. It gets the benefit of that doubt, unless disks or memory are short.
+// wouldMakeRoom tries a call on its keys as they may be once they have caught up, and reports whether it takes away what their steps have added.
 func (w *worker) wouldMakeRoom(o *order, overlay *table.Overlay, room int64) (bool, error) {
 	tx := &w.tx
 	tx.hasty = true
 	err := w.attempt(o, overlay, room, tx.execution)
-	tx.hasty = false
-	if tx.outcome != OK {
-		return tx.outcome != Refused && tx.upgrades.ceiling.Records == 0, err
-	}
+	tx.hasty, w.failures = false, nil
 	unknown := slices.ContainsFunc(tx.touched, func(r touched) bool { return tx.unreadable(&r) && !r.Empty() })
-	return !unknown && tx.stepsFit(room), err
+	return tx.outcome == OK && !unknown && tx.stepsFit(room), err
 }
 
 // passOverSteps lets a hasty call use an entry that is catching up. Rows in an old layout read as blank ones.
-func (tx *transaction) passOverSteps(r *touched) {
+// Otherwise each timer that is still due runs once, as if it were due now, since the call may be declined until then.
+func (tx *transaction) passOverSteps(r *touched) error {
+	u, s := tx.upgrades, &tx.worker.settler
 	if r.stopped = nil; tx.unreadable(r) {
 		for i := range r.Rows {
 			r.Rows[i].Value = nil
 		}
+		return nil
 	}
+	for range len(r.Timers) {
+		t, at, found := u.nextTimer(&r.Entry, u.now(tx.time))
+		if !found || u.holdsTimers() || s.spent >= 2*catchUpFuel {
+			break
+		}
+		t.Due = tx.time
+		if err := s.runTimer(r.key, &r.Entry, t, at.version, u.timerCode(t.ID, at.version, false)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (tx *transaction) unreadable(r *touched) bool {

@@ -155,7 +155,9 @@ func (tx *transaction) open(key []byte, how use) (*working, error) {
 		return nil, err
 	}
 	if tx.hasty && r.stopped == errCatchingUp {
-		tx.passOverSteps(r)
+		if err := tx.passOverSteps(r); err != nil {
+			return nil, err
+		}
 	}
 	if stuck, ok := r.stopped.(*stuckError); ok {
 		if tx.useStuck(r, stuck, how) {

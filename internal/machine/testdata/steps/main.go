@@ -262,7 +262,9 @@ func init() {
 		sdk.Read("look", "", look), sdk.Write("open", "", open), sdk.Write("arm", "", arm), sdk.Write("pay", "", pay), sdk.Write("link", "", link),
 		write("mark", mark), write("empty", empty), write("blink", blink), write("tell", tell), write("replace", replace), write("forget", forget), write("erase", erase),
 		sdk.Write("close", "", func(tx sdk.Tx[Account], c Args) (struct{}, error) {
-			tx.Get(c.Key)
+			if tx.Get(c.Key); c.Note == "after-once" && once.Due(tx.At(c.Key)) != 0 {
+				return struct{}{}, errors.New("too_early")
+			}
 			tx.Delete(c.Key)
 			return struct{}{}, nil
 		}),

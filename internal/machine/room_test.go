@@ -4,17 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 )
 
-// It might be a delete that is declined only until its timers have run. See journal/bugs/catching-up-outgrows-the-quota.md.
 func TestAWriteThatIsDeclinedWhileItCatchesUpStaysWithinTheOverdraft(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs thousands of timers")
-	}
-	if known.Bug(t, "beyond their overdraft") {
-		return
 	}
 	s := &showing{t: t, m: start(t, Genesis{Voters: 1, Level: release.Highest, Module: stepsModule(t, "a11")}, Options{}), lines: map[string][]string{}}
 	defer s.m.Close()
