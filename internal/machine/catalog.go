@@ -41,7 +41,7 @@ func (c *Catalog) Active() *Version { return &c.Versions[len(c.Versions)-1] }
 
 // Sweeping reports whether a sweep step would have anything to do.
 func (c *Catalog) Sweeping() bool {
-	return c.Migration != nil && !c.Migration.Swept && !c.Migration.Paused
+	return c.Migration != nil && !c.Migration.Swept() && !c.Migration.Paused
 }
 
 // Find returns the staged module with the given hash, or nil.
@@ -119,7 +119,6 @@ type Migration struct {
 	Left      uint64 // entries that awaited it at the last sweep step, the stuck ones included
 	Stuck     uint64 // records whose conversion failed
 	StuckKeys []string
-	Swept     bool // only stuck records are left, so more sweep steps would do nothing
 	Paused    bool // sweep steps do nothing, until it is resumed
 	// AwaitsRoom says that only the ceiling has paused it, and so a ceiling that leaves room resumes it.
 	AwaitsRoom bool
@@ -129,6 +128,9 @@ type Migration struct {
 	Dropped uint8   // the id of the table that it removes
 	Failed  uint64  // rows for which its job has failed
 }
+
+// Swept reports whether only stuck records are left, so that more sweep steps would do nothing.
+func (g *Migration) Swept() bool { return g.Left == g.Stuck }
 
 // Checkpoint is the digest as it was after the command at Index.
 type Checkpoint struct {

@@ -267,7 +267,7 @@ func (g *migration) encode(e *encoder) {
 	e.uint64(g.Total)
 	e.uint64(g.Left)
 	e.uint64(g.Stuck)
-	e.flag(g.Swept)
+	e.flag(g.Swept())
 	*e = append(*e, byte(g.state))
 	e.string(g.cursor)
 	e.count(len(g.StuckKeys))
@@ -279,8 +279,9 @@ func (g *migration) encode(e *encoder) {
 func decodeMigration(d *decoder) *migration {
 	g := &migration{Migration: Migration{
 		Version: d.uint32(), From: d.uint32(), To: d.uint32(), StartedAt: d.int64(),
-		Total: d.uint64(), Left: d.uint64(), Stuck: d.uint64(), Swept: d.flag(),
+		Total: d.uint64(), Left: d.uint64(), Stuck: d.uint64(),
 	}}
+	d.require(d.flag() == g.Swept())
 	g.enter(passState(d.byte()))
 	d.require(g.state <= awaitsRoom)
 	g.cursor = d.string()

@@ -121,7 +121,7 @@ func (a *author) busy(n int) {
 }
 
 func (a *author) sweepToTheEnd() {
-	for g := a.m.Catalog().Migration; g != nil && !g.Swept; g = a.m.Catalog().Migration {
+	for g := a.m.Catalog().Migration; g != nil && !g.Swept(); g = a.m.Catalog().Migration {
 		a.apply(Command{Kind: Sweep, Records: 60})
 		a.busy(2)
 	}

@@ -139,7 +139,7 @@ func TestOnlyTheFirstStuckKeysAreListed(t *testing.T) {
 		apply(t, m, call(t, m, "set", `{"key": "%d", "note": "too long"}`, i))
 	}
 	upgrade(t, m, variant(t, "tenths"))
-	for !m.Catalog().Migration.Swept {
+	for !m.Catalog().Migration.Swept() {
 		apply(t, m, Command{Kind: Sweep})
 	}
 	if g := m.Catalog().Migration; g.Stuck != n || len(g.StuckKeys) != MaxStuckKeys {

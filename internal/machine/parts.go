@@ -162,7 +162,7 @@ func (m *Machine) planPass(u *upgrades, next *Version, c *Command, last uint64) 
 // The new code sees the old time, like the entries that were passed before it. A pass that is spared keeps its code.
 func (m *Machine) repairedPass(r *Registry, repair *Version, spared bool) migration {
 	g := *m.upgrades.migration
-	g.Left, g.Stuck, g.StuckKeys, g.Swept = m.unconverted(), 0, nil, false
+	g.Left, g.Stuck, g.StuckKeys = m.unconverted(), 0, nil
 	if g.cursor = ""; !release.RepairKeepsPause.At(m.upgrades.level) {
 		g.enter(sweeping)
 	} else if g.state == awaitsRepair {

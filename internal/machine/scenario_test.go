@@ -396,7 +396,8 @@ func (s *story) show(what string) {
 		s.say("%d staged", len(c.Staged))
 	case "migration":
 		usual := strings.NewReplacer("&{Kind:0 ", "{", " AwaitsRoom:false", "", " Tables:[0] KeepOld:false Dropped:0 Failed:0", "") // a conversion of the records alone
-		s.say("%s", usual.Replace(fmt.Sprintf("%+v", c.Migration)))
+		shown := usual.Replace(fmt.Sprintf("%+v", c.Migration))
+		s.say("%s", strings.Replace(shown, " Paused:", fmt.Sprint(" Swept:", c.Migration != nil && c.Migration.Swept(), " Paused:"), 1))
 	case "usage":
 		u := s.m.Usage()
 		s.say("records=%v bytes=%d receipts=%d", u.Layouts(), u.Bytes, u.Receipts)

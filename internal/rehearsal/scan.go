@@ -108,7 +108,7 @@ func (j *job) sampleSize() (stripes int, fuel int64) {
 	if found.Converts {
 		most, fuel = convertedBytes, convertedFuel
 	}
-	if g := j.catalog.Migration; g != nil && !g.Swept {
+	if g := j.catalog.Migration; g != nil && !g.Swept() {
 		most = min(most, max(keptBytes, bytes/sweptShare))
 	}
 	return int(max(min(most/max(bytes, 1), 1)*table.Stripes, 1)), fuel

@@ -119,7 +119,7 @@ func migrationOf(c *machine.Catalog) *api.Migration {
 		return nil
 	}
 	reply := &api.Migration{
-		Version: m.Version, FromLayout: m.From, ToLayout: m.To, Total: m.Total, Left: m.Left, Stuck: m.Stuck, Swept: m.Swept, Paused: m.Paused,
+		Version: m.Version, FromLayout: m.From, ToLayout: m.To, Total: m.Total, Left: m.Left, Stuck: m.Stuck, Swept: m.Swept(), Paused: m.Paused,
 		RepairNeeded: c.RepairNeeded, Doing: c.DescribePass(),
 	}
 	for _, key := range m.StuckKeys {
