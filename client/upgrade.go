@@ -171,12 +171,25 @@ func (u *upgrade) settleKeeping(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.options.KeepOld = u.options.KeepOld || own.Migration != nil && own.Migration.KeepsOld
+	u.options.KeepOld = u.options.KeepOld || keepsOldRows(&own)
 	if !u.options.KeepOld || own.Level >= keepingLevel {
 		return nil
 	}
 	message := fmt.Sprintf("keeping the old rows needs format level %d, and the cluster is at level %d; raise it first with `rulebook level --raise %[1]d`", keepingLevel, own.Level)
 	return &Error{Code: protocol.WrongLevel, Message: message}
+}
+
+// keepsOldRows reports whether the running migration does. A replica of release 1.3.0 does not say, but it lists the table that holds them.
+func keepsOldRows(own *status.Status) bool {
+	m := own.Migration
+	if m == nil || own.Release != "1.3.0" {
+		return m != nil && m.KeepsOld
+	}
+	converted := strings.Split(strings.TrimPrefix(cmp.Or(m.Doing, fmt.Sprint("record to layout ", m.To)), "migrating "), ", ")
+	return slices.ContainsFunc(own.Tables, func(t status.Table) bool {
+		name, _, _ := strings.Cut(t.Name, "@")
+		return t.State == status.Kept && slices.Contains(converted, fmt.Sprint(name, " to layout ", t.Layout+1))
+	})
 }
 
 func (u *upgrade) run(ctx context.Context) error {

@@ -6,6 +6,6 @@
 
 **Cause.** An activation says only whether to keep the rows. With neither flag, a repair said no.
 
-**Fix.** The status says whether the migration keeps them, and such a repair says the same. A replica of 1.3.0 does not tell, so through one of those only the rehearsal guards them.
+**Fix.** The status says whether the migration keeps them, and such a repair says the same. A replica of 1.3.0 does not tell, and a repair through one did shed such a row if it skipped its rehearsal. There the client now looks for the table that holds them.
 
 **Test.** `repair-keeps-old-rows.txtar`.
