@@ -50,8 +50,11 @@ func (f *Field) Alters() bool { return f.Kind != Added && f.Changed > 0 }
 
 // converts reports whether a field is in a table whose layout changes. A conversion can write the others too, but their rows are not kept.
 func (r *Records) converts(field string) bool {
+	if strings.HasPrefix(field, "timer:") {
+		return false
+	}
 	table, _, other := strings.Cut(field, "/")
-	if whole, isRow := strings.CutPrefix(field, "table:"); isRow || strings.HasPrefix(field, "timer:") {
+	if whole, isRow := strings.CutPrefix(field, "table:"); isRow {
 		table = whole
 	} else if !other {
 		table = "record"

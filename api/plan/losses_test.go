@@ -48,6 +48,14 @@ func TestARewriteKeepsWhatItDestroysOrHasItNamed(t *testing.T) {
 	}
 }
 
+// A replica of release 1.3.0 does not list the tables that a rewrite converts.
+func TestNoOldRowKeepsATimer(t *testing.T) {
+	p := Plan{KeepOld: true, Records: Records{Converts: true, Fields: []Field{{Name: "timer:renew", Kind: Kept, Changed: 1, Emptied: 1}}}}
+	if p.Guard(Safeguards{}); p.Outcome != Blocked {
+		t.Errorf("the plan is %v", p.Outcome)
+	}
+}
+
 func TestARepairThatMayShedOldRowsMustNameWhatItEmpties(t *testing.T) {
 	for _, sheds := range []bool{false, true} {
 		p := Plan{Repair: true, Records: Records{KeptBytes: 1, MayShed: sheds, Fields: []Field{{Name: "plan", Kind: Kept, Changed: 2, Emptied: 2}}}}

@@ -107,7 +107,7 @@ type Records struct {
 	MoreFields int     `json:"more_fields,omitempty"` // left out of a long list
 	// OnlyFilled names the rows and timers among them that change only where there was none. Release 1.3.0 does not list them.
 	OnlyFilled []string `json:"only_filled,omitempty"`
-	// DueAtOnce names the timers that were still to come for some key, and are due within a minute of its conversion.
+	// DueAtOnce names the timers that were unset or still to come for some key, and are due within a minute of its conversion.
 	DueAtOnce []string `json:"due_at_once,omitempty"`
 	// MigrationSeconds is a rough estimate for all of them, beside the present traffic.
 	MigrationSeconds float64 `json:"migration_seconds"`

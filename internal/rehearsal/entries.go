@@ -148,7 +148,7 @@ func (c *entryComparer) compare(key []byte, old, next table.Record, tallies []fi
 		if t.old != t.next {
 			same = false
 			tallies[t.pair].count(key, &c.pairs[t.pair])
-			tallies[t.pair].dueAtOnce += uint64(oneIf(t.next != 0 && t.next <= c.atOnce && c.atOnce < t.old))
+			tallies[t.pair].dueAtOnce += uint64(oneIf(t.next != 0 && t.next <= c.atOnce && (t.old == 0 || c.atOnce < t.old)))
 		}
 	}
 	return same, nil

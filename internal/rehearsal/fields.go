@@ -118,7 +118,7 @@ func byName[T any](old, next []T, name func(*T) string) iter.Seq2[*T, *T] {
 type fieldTally struct {
 	emptied, altered changes
 	filled           uint64 // those of the altered in which there was no such row or timer
-	dueAtOnce        uint64 // and those in which a timer that was still to come is now due
+	dueAtOnce        uint64 // and those in which a timer that was unset or still to come is now due
 }
 
 type changes struct {
