@@ -15,4 +15,4 @@
 **Beyond 32 MiB, and after the repair of a pass,** the same still happened. To excuse what the shadow lacks [was worse](sampled-shadow-gives-wrong-verdicts.md).
 Such a failure is now *unclear*. It counts, but if all of a probation's failures are unclear, the version stays active, with an alarm, and a pass that it repaired is paused. The try on blank rows is gone.
 So one caller can raise that alarm, and rules that spoil only rows which the shadow lacks wait for an operator.
-The tests are `TestAnOldFlawIsExcusedThoughTheShadowIsFull`, `TestAnOldFlawIsExcusedAfterTheRepairOfAJob` and `TestAFullShadowPassesNoSpoiltRow`.
+The tests are `TestAnOldFlawIsExcusedThoughTheShadowIsFull`, `TestAnOldFlawIsExcusedAfterTheRepairOfAJob`, `TestAFullShadowPassesNoSpoiltRow` and `unclear-failures.txtar`.
