@@ -35,29 +35,29 @@ func (b *rig) length(topic string) int { return int(b.broker.PartitionInfo(topic
 
 // The first exporter can note nothing, and the second reaches a voter at level 5.
 func TestATopicThatWasNeverNotedKeepsItsFormWhenItIsLost(t *testing.T) {
-	raised := func() notebook { return notebook{protocol.EarlierTopics: fmt.Sprint(began.Add(time.Hour).UnixNano())} }
-	for name, c := range map[string]struct{ first, second Notes }{
-		"an observer of a cluster that began at level 5": {observed{notebook{}}, notebook{}},
-		"an observer of a raised cluster":                {observed{raised()}, raised()},
-		"release 1.3.0, which never asks":                {nil, raised()},
+	job := feed.Write{Index: 1, Time: began.Add(time.Hour), Steps: []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}}
+	source, now := feedOf("h", []feed.Write{job}), fmt.Sprint(job.Time.UnixNano())
+	throughAnObserver := func(b *rig, notes notebook) { must(b.t, b.runThrough(1, source, using(observed{notes}))) }
+	for name, c := range map[string]struct {
+		earlierTopics string
+		send          func(*rig, notebook)
+	}{
+		"an observer of a cluster that began at level 5": {"0", throughAnObserver},
+		"an observer of a raised cluster":                {now, throughAnObserver},
+		"release 1.3.0":                                  {now, func(b *rig, _ notebook) { b.sendAsRelease130(part("h", job)) }},
 	} {
-		for loss, lose := range map[string]func(*rig){
-			"both topics": (*rig).loseBothTopics,
-			"the cursor":  func(b *rig) { must(b.t, b.broker.DeleteTopic("charges.cursor")) },
-		} {
-			t.Run(name+", and the loss of "+loss, func(t *testing.T) {
-				b := newRig(t)
-				source := feedOf("h", []feed.Write{{Index: 1, Time: began.Add(time.Hour), Steps: []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}}})
-				if c.first == nil {
-					b.sendAsRelease130(client.FeedPart{Mark: feed.Mark{Through: 1, History: "h"}, Writes: []feed.Write{{Index: 1, Time: began, Steps: []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}}}})
-				} else {
-					must(t, b.runThrough(1, source, using(c.first)))
-				}
+		for _, lost := range []string{"both topics", "the cursor"} {
+			t.Run(name+", and the loss of "+lost, func(t *testing.T) {
+				b, notes := newRig(t), notebook{protocol.EarlierTopics: c.earlierTopics}
+				c.send(b, notes)
 				first, left := b.length("charges"), 0
-				if lose(b); loss == "the cursor" {
+				if lost == "both topics" {
+					b.loseBothTopics()
+				} else {
+					must(t, b.broker.DeleteTopic("charges.cursor"))
 					left = first
 				}
-				must(t, b.runThrough(1, source, using(c.second)))
+				must(t, b.runThrough(1, source, notes.use))
 				if n := b.length("charges") - left; n != first {
 					t.Errorf("the line came as %d records, and again as %d", first, n)
 				}
