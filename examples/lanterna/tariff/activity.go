@@ -20,7 +20,7 @@ type activity struct {
 
 func (a *account) activity(taken int64) activity { return activity{taken, a.balance(), a.seen()} }
 
-// seen is how an account stood when its timer was last set. It gives away any use under release 1.3.0's v5, which puts off no timer.
+// seen is how an account stood when its timer was last set, or else when it got its plan or was last used with that. It gives away any use under release 1.3.0's v5, which puts off no timer.
 type seen struct {
 	Turnover int64
 	Reserved int64 // when its newest reservation was made
@@ -44,6 +44,9 @@ func (o *office) noteActivity(e sdk.Entry, did activity) {
 
 func (o *office) noteActivityUntil(e sdk.Entry, did activity, expires int64) {
 	if !o.startsExpiry && o.dormancy.Due(e) == 0 {
+		if _, planned := o.seen.Get(e); planned {
+			o.seen.Put(e, &did.seen)
+		}
 		return
 	}
 	o.expireAt(e, expires, did.seen)
@@ -74,7 +77,7 @@ func (a *account) reprieved() int64 {
 // expiryAfterRenewal allows for a renewal that waited through a rollback. Its present is then its due time, and the account may have been used since.
 func (o *office) expiryAfterRenewal(e sdk.Entry, a *account) int64 {
 	due := seconds(o.dormancy.Due(e))
-	if due != 0 && !o.isUnused(e, a, due) || max(a.ToppedUpAt, a.seen().Reserved) > a.now {
+	if !o.isUnused(e, a, due) {
 		return max(due, a.reprieved())
 	}
 	return max(due, midnight(a.now+year))

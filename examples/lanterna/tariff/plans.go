@@ -42,10 +42,15 @@ func (o *office) subscribe(tx tx, args Subscription) (Subscribed, error) {
 		return Subscribed{}, err
 	}
 	p, renews, err := o.check(args.Cycle, a.now)
-	if err == nil {
-		o.give(tx.At(args.Account), p, renews)
+	if err != nil {
+		return Subscribed{}, err
 	}
-	return Subscribed{renews}, err
+	unused := &a
+	if o.isInUse(tx, args.Account) {
+		unused = nil
+	}
+	o.give(tx.At(args.Account), p, renews, unused)
+	return Subscribed{renews}, nil
 }
 
 func (o *office) enrol(tx tx, args Enrolment) (reply Enrolled, _ error) {
@@ -58,14 +63,15 @@ func (o *office) enrol(tx tx, args Enrolment) (reply Enrolled, _ error) {
 	}
 	for n := range uint64(args.Count) {
 		name := strconv.FormatUint(args.First+n, 10)
-		exists := o.isInUse(tx, name)
-		if !exists {
-			_, exists = tx.Get(name)
+		var a account
+		if o.isInUse(tx, name) {
+			o.give(tx.At(name), p, renews, nil)
+		} else if _, err := o.find(tx.View, name, &a); err == nil {
+			o.give(tx.At(name), p, renews, &a)
+		} else {
+			continue
 		}
-		if exists {
-			o.give(tx.At(name), p, renews)
-			reply.Enrolled++
-		}
+		reply.Enrolled++
 	}
 	return reply, nil
 }
@@ -87,13 +93,18 @@ func (o *office) check(c Cycle, now int64) (_ plan, renews int64, _ error) {
 	return plan{uint8(i * codeStep)}, max(c.At, now+1), nil
 }
 
-func (o *office) give(e sdk.Entry, p plan, renews int64) {
+// give takes the account if that is not in use, since its first renewal needs to know how it stood. Otherwise unused is nil.
+func (o *office) give(e sdk.Entry, p plan, renews int64, unused *account) {
 	if renews == 0 {
 		o.plans.Delete(e) // and its timer with it
 		return
 	}
 	o.plans.Put(e, &p)
 	o.renewal.Set(e, nanoseconds(renews))
+	if unused != nil {
+		now := unused.seen()
+		o.seen.Put(e, &now)
+	}
 }
 
 func (o *office) renew(e sdk.Entry) {

@@ -212,16 +212,17 @@ func TestAMissedRenewalHidesNoUse(t *testing.T) {
 	}
 }
 
-func TestAMissedRenewalHidesNoTopUpOfAnAccountThatV6NeverSawUsed(t *testing.T) {
-	earlier := filepath.Join(release130(t), "v5")
-	book := sdktest.Start(t, earlier)
-	book.Call("open", `{"account": "ada"}`).OK(nil)
-	book.Call("topup", `{"account": "ada", "amount": 9000000}`).OK(nil)
-	book.Upgrade("../v6")
-	book.Call("subscribe", `{"account": "ada", "offer": "data-month"}`).OK(nil)
-	book.Upgrade(earlier, sdktest.Force())
-	book.Advance(20 * day)
-	book.Call("topup", `{"account": "ada", "amount": 5000000}`).OK(nil)
-	book.Upgrade("../v6", sdktest.Force())
-	expectExpiry(t, book, 730*day)
+// Such an account has no expiry until its first renewal, which cannot tell when a use came that no rules noted.
+func TestAMissedRenewalHidesNoUseOfAnAccountThatV6NeverSawUsed(t *testing.T) {
+	for v5, lasts := range map[string]time.Duration{filepath.Join(release130(t), "v5"): 740 * day, "../v5": 375 * day} {
+		book := sdktest.Start(t, v5)
+		book.Call("open", `{"account": "ada"}`).OK(nil)
+		book.Call("topup", `{"account": "ada", "amount": 9000000}`).OK(nil)
+		book.Upgrade("../v6")
+		book.Call("subscribe", tariff.Subscription{Account: "ada", Cycle: tariff.Cycle{Offer: "data-month", At: book.Now().Add(10 * day).Unix()}}).OK(nil)
+		book.Upgrade(v5, sdktest.Force())
+		book.Call("charge", `{"account": "ada", "service": "sms", "units": 1}`).OK(nil)
+		book.Upgrade("../v6", sdktest.Force())
+		expectExpiry(t, book, lasts)
+	}
 }
