@@ -16,6 +16,9 @@ import (
 // noteWithin bounds how long a note holds up the writes.
 const noteWithin = 2 * time.Second
 
+// mostSilences is how often a run from an archive alone asks again for a note. Its cluster may be gone for good.
+const mostSilences = 3
+
 // Notes is client.Client, or anything like it.
 type Notes interface {
 	NoteTopic(ctx context.Context, topic, note string) error
@@ -142,7 +145,8 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 		a.warnOnce(noWordOnTopic + ". If the brokers have lost it, have its consumers go by id until they have caught up, since order may go down")
 		a.unanswered++
 		t.unasked = true
-	case (retryable(err) || ctx.Err() != nil) && (a.Query.Until == 0 || t.hadRecords): // A run from an archive alone may have outlived its cluster.
+	case (retryable(err) || ctx.Err() != nil) && (a.Query.Until == 0 || t.hadRecords || a.silences < mostSilences):
+		a.silences++
 		a.wait(noWordOnTopic, fmt.Sprintf("%v. %s", err, ifItIsNew))
 		return t, errBeginAgain
 	default:

@@ -85,10 +85,10 @@ func TestOrderRisesThoughBothTopicsAreLostWhileTimeLags(t *testing.T) {
 			b.wantBooked("old:1 new:1")
 			before := header(b.records(2)[1], "order")
 			b.loseBothTopics()
-			if err := b.runThrough(2, later, using(&lateNotebook{notes, 1})); err == nil || b.length("charges") != 0 {
+			if err := b.runThrough(2, later, using(&lateNotebook{notes, 1000})); err == nil || b.length("charges") != 0 {
 				t.Fatalf("without the cluster's word, the topic has %d records, and it ended with %v", b.length("charges"), err)
 			}
-			must(t, b.runThrough(2, later, notes.use))
+			must(t, b.runThrough(2, later, using(&lateNotebook{notes, mostSilences})))
 			if records := b.records(2); header(records[0], "order") != before || header(records[1], "order") <= before {
 				t.Errorf("after %s came %s and %s", before, header(records[0], "order"), header(records[1], "order"))
 			}
