@@ -60,11 +60,7 @@ func (c *Client) signAgain(ctx context.Context, own *Credentials, signer, listed
 		return ""
 	}
 	var renewed []voters.Order
-	witnesses := c.statuses(ctx)
-	for _, o := range orders {
-		if slices.ContainsFunc(witnesses, func(s Status) bool { return s.State == status.Serving && !isCarriedOut(o, s.Voters) }) {
-			continue
-		}
+	for _, o := range c.undisputed(ctx, orders) {
 		if signed, err := own.Sign(o); err == nil {
 			renewed = append(renewed, signed)
 		}
@@ -74,6 +70,24 @@ func (c *Client) signAgain(ctx context.Context, own *Credentials, signer, listed
 	}
 	text, _ := json.Marshal(renewed) // plain data cannot fail
 	return string(text)
+}
+
+// undisputed leaves out the orders that a voter which serves has not carried out. That voter may only lag, so it is given some time.
+func (c *Client) undisputed(ctx context.Context, orders []voters.Order) []voters.Order {
+	shown := make([]*voters.List, len(c.config.Replicas)) // by each, when it last served
+	for until := time.Now().Add(min(c.config.Timeout/4, laggardsWithin)); ; sleep(ctx, watchEvery) {
+		for i, s := range c.statuses(ctx) {
+			if s.State == status.Serving {
+				shown[i] = &s.Voters
+			}
+		}
+		agreed := slices.DeleteFunc(slices.Clone(orders), func(o voters.Order) bool {
+			return slices.ContainsFunc(shown, func(l *voters.List) bool { return l != nil && !isCarriedOut(o, *l) })
+		})
+		if len(agreed) == len(orders) || time.Now().After(until) || ctx.Err() != nil {
+			return agreed
+		}
+	}
 }
 
 func isCarriedOut(o voters.Order, in voters.List) bool {
@@ -86,6 +100,9 @@ func isCarriedOut(o voters.Order, in voters.List) bool {
 
 // witnessShare is the part of the client's timeout, one in so many, for which a silent voter may hold up a revocation.
 const witnessShare = 30
+
+// laggardsWithin is several times what a voter may lag while it serves.
+const laggardsWithin = 5 * time.Second
 
 // statuses asks the replicas that the client began with, all at once. It has a zero for each that does not answer.
 func (c *Client) statuses(ctx context.Context) []Status {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,5 +124,58 @@ func TestARevocationSignsNoChangeThatAnotherVoterLacks(t *testing.T) {
 	_, err = operator.Revoke(t.Context(), "olga")
 	if must(t, err); len(liar.signed) > 0 {
 		t.Error("the operator has signed the removal of c3")
+	}
+}
+
+// laggingVoter serves, and shows c3 as a learner the first few times that it is asked.
+type laggingVoter struct {
+	server.Backend
+	left *atomic.Int32
+}
+
+func (l laggingVoter) Status() status.Status {
+	own := l.Backend.Status()
+	if l.left.Add(-1) >= 0 {
+		own.Voters.Members = []voters.Member{{Name: "c3", Stage: voters.Learner}}
+	}
+	return own
+}
+
+func TestARevocationWaitsForAVoterThatHasYetToRunTheChange(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, true, "a", "b", "c")
+	voter := c.Replicas[0].Node
+	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
+	must(t, err)
+	olga, err := authority.Issue(c.File, "olga", cluster.Operator)
+	must(t, err)
+	promotion, err := olga.Sign(voters.Order{Step: voters.Promote, Name: "c3"})
+	must(t, err)
+	command := machine.Command{Kind: machine.SetVoters, Voters: c.File.FirstVoters().Ordered(promotion)}
+	command.Voters.Changes = 1
+	servertest.Eventually(t, "the list is in the state", func() bool {
+		voter.Submit(command.Append(nil), func(machine.Receipt, error) {})
+		return voter.Catalog().Voters.Changes == 1
+	})
+	laggard := laggingVoter{c.Replicas[1].Node, new(atomic.Int32)}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	front := server.New(server.Config{Backend: laggard, Credentials: c.Credentials(t, "b2"), Log: slog.New(slog.DiscardHandler)})
+	go front.Serve(listener)
+	defer front.Stop()
+
+	config, err := client.Load(filepath.Join(c.Dir, "operator"))
+	must(t, err)
+	config.Replicas[1].Address, config.Site, config.Timeout = listener.Addr().String(), "a", 3*time.Minute
+	operator, err := client.New(config)
+	must(t, err)
+	defer operator.Close()
+	must(t, operator.Connect(t.Context()))
+	laggard.left.Store(2)
+	index, err := operator.Revoke(t.Context(), "olga")
+	must(t, err)
+	servertest.Eventually(t, "a1 has run the revocation", func() bool { return voter.Status().Index >= index })
+	if by, _ := olga.Signer(voter.Catalog().Voters.Orders[0]); by != "operator" {
+		t.Errorf("the promotion of c3 is still signed by %s", by)
 	}
 }
