@@ -4,6 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/connectivity"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
@@ -60,7 +64,7 @@ func (c *Client) firstStatus(ctx context.Context) (Status, error) {
 	results := make(chan result, len(replicas))
 	for _, r := range replicas {
 		go func() {
-			own, err := c.Status(ctx, r.Name)
+			own, err := c.statusAtSecondTry(ctx, r)
 			results <- result{r, own, err}
 		}()
 	}
@@ -72,6 +76,29 @@ func (c *Client) firstStatus(ctx context.Context) (Status, error) {
 		}
 	}
 	return last.own, last.err
+}
+
+// redialAfter is how long the search for any status waits for a first handshake with a replica.
+const redialAfter = 5 * time.Second
+
+// statusAtSecondTry dials again if that handshake hangs, since another of the name's addresses may answer.
+func (c *Client) statusAtSecondTry(ctx context.Context, replica Replica) (Status, error) {
+	var hung atomic.Bool
+	defer time.AfterFunc(redialAfter, func() {
+		c.mu.Lock()
+		defer c.unlock()
+		l := c.links[replica.Name]
+		if l != nil && l != c.current && l.waiting == 0 && l.lent == 1 && l.second.rpc.GetState() == connectivity.Connecting {
+			hung.Store(true)
+			c.drop(l, l.stalled())
+		}
+	}).Stop()
+	own, err := c.Status(ctx, replica.Name)
+	if err == nil || !hung.Load() {
+		return own, err
+	}
+	sleep(ctx, watchEvery) // in which the dialler learns of that silence
+	return c.Status(ctx, replica.Name)
 }
 
 // beginWith spares a client that has yet to choose a replica the wait for silent ones, unless it has a site to keep to.

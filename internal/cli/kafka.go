@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl"
@@ -16,12 +18,16 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/dial"
 	"example.com/rulebook/internal/kafka"
 	"example.com/rulebook/internal/logs"
 	"example.com/rulebook/internal/text"
 )
 
-const kafkaPasswordVariable = "KAFKA_PASSWORD"
+const (
+	kafkaPasswordVariable = "KAFKA_PASSWORD"
+	brokerDialLimit       = 10 * time.Second
+)
 
 type kafkaCommand struct {
 	feedFlags
@@ -129,15 +135,35 @@ func (c *kafkaCommand) topic() string {
 	return cmp.Or(c.Topic, "rulebook")
 }
 
-func (c *kafkaCommand) options() ([]kgo.Opt, error) {
-	options := []kgo.Opt{kgo.SeedBrokers(c.Brokers...)}
-	if c.TLS || c.CA != "" || c.Cert != "" {
-		config, err := c.tlsConfig()
-		if err != nil {
+// brokerDialer uses TLS unless config is nil.
+func brokerDialer(config *tls.Config) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, brokerDialLimit)
+		defer cancel()
+		conn, err := dial.Watched(ctx, new(net.Dialer), address)
+		if err != nil || config == nil {
+			return conn, err
+		}
+		named := config.Clone()
+		named.ServerName, _, _ = net.SplitHostPort(address) // it has just been dialled
+		secured := tls.Client(conn, named)
+		if err := secured.HandshakeContext(ctx); err != nil {
+			conn.Close()
 			return nil, err
 		}
-		options = append(options, kgo.DialTLSConfig(config))
+		return secured, nil
 	}
+}
+
+func (c *kafkaCommand) options() ([]kgo.Opt, error) {
+	var config *tls.Config
+	if c.TLS || c.CA != "" || c.Cert != "" {
+		var err error
+		if config, err = c.tlsConfig(); err != nil {
+			return nil, err
+		}
+	}
+	options := []kgo.Opt{kgo.SeedBrokers(c.Brokers...), kgo.Dialer(brokerDialer(config))}
 	if c.User == "" {
 		return options, nil
 	}

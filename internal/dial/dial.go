@@ -1,4 +1,4 @@
-// Package dial opens TCP connections, in spite of a dead name server or a dead address.
+// Package dial opens TCP connections, in spite of a dead name server, or an address that is dead or mute.
 //
 // It may try an address that a name has just ceased to stand for. TLS then shows that another machine is there.
 package dial
@@ -23,9 +23,9 @@ func TCP(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, err
 	}
 	addresses, err := system.resolve(ctx, host)
 	if err != nil {
-		return nil, err
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err} // by this type, Kafka's client knows to try another broker
 	}
-	return firstOf(ctx, addresses, func(ctx context.Context, ip string) (net.Conn, error) {
+	return firstOf(ctx, mutes.inOrder(addresses, port), func(ctx context.Context, ip string) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
 	})
 }

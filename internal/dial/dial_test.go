@@ -3,6 +3,7 @@ package dial
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"syscall"
@@ -72,4 +73,47 @@ func TestADeadAddressLeavesTimeForTheNext(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestAnAddressThatAcceptsAndSaysNothingGoesLast(t *testing.T) {
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mute.Close()
+	_, port, _ := net.SplitHostPort(mute.Addr().String())
+	sound, err := net.Listen("tcp", net.JoinHostPort("::1", port))
+	if err != nil {
+		t.Skip("no second address:", err)
+	}
+	defer sound.Close()
+	go func() {
+		for conn, err := sound.Accept(); err == nil; conn, err = sound.Accept() {
+			io.WriteString(conn, "!")
+			conn.Close()
+		}
+	}()
+	defer func(real *names) { system = real }(system)
+	system = &names{latest: map[string]*query{}, lookUp: func(context.Context, string) ([]string, error) {
+		return []string{"127.0.0.1", "::1"}, nil
+	}}
+	for answered, tries := 0, 0; answered < 3; tries++ {
+		if tries == 10 {
+			t.Fatalf("%d of 10 connections were answered", answered)
+		}
+		conn, err := Watched(t.Context(), new(net.Dialer), net.JoinHostPort("r0.test", port))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if conn.RemoteAddr().String() == sound.Addr().String() {
+			n, _ := conn.Read(make([]byte, 1))
+			answered += n
+		} else {
+			time.Sleep(nextAfter)
+		}
+		conn.Close()
+	}
+	if order := mutes.inOrder([]string{"127.0.0.1", "::1"}, port); order[0] != "::1" {
+		t.Errorf("the address that answers is shunned too: %v", order)
+	}
 }

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"example.com/rulebook/internal/dial"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 	copyPartBytes = 256 << 20
 	// stallLimit ends a request that has stopped without an error.
 	stallLimit = time.Minute
+	dialLimit  = 30 * time.Second
 	// tries is few, since an archiver goes on trying by itself, and says so meanwhile.
 	tries = 3
 )
@@ -54,6 +57,7 @@ func openS3(place string, stallLimit time.Duration) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.DialContext = dial.Within(dialLimit)
 	client, err := minio.New(server.Host, &minio.Options{
 		Secure: secure, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		Creds: newKeyChain(), Transport: impatient{transport, stallLimit}, MaxRetries: tries,

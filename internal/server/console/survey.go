@@ -14,6 +14,7 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/dial"
 	"example.com/rulebook/internal/server/traffic"
 )
 
@@ -71,7 +72,7 @@ type Surveyor struct {
 
 // NewSurveyor takes the replica's own credentials, which are nil in development.
 func NewSurveyor(credentials *cluster.Credentials) *Surveyor {
-	transport := &http.Transport{IdleConnTimeout: 10 * time.Second, TLSHandshakeTimeout: 10 * time.Second}
+	transport := &http.Transport{DialContext: dial.Within(10 * time.Second), IdleConnTimeout: 10 * time.Second, TLSHandshakeTimeout: 10 * time.Second}
 	s := &Surveyor{client: http.Client{Transport: transport}, scheme: "http", credentials: credentials}
 	if credentials != nil {
 		s.scheme, transport.TLSClientConfig = "https", credentials.ClientTLS("")
