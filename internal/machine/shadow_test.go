@@ -291,6 +291,38 @@ func TestAShadowThatOverflowsWhileItIsBehindBlamesNoCall(t *testing.T) {
 	}
 }
 
+func TestAFullShadowIsTheSameOnAnyNumberOfWorkers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs thousands of timers")
+	}
+	var digests []protocol.Digest
+	for _, workers := range []int{1, 2, 4} {
+		m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: stepsModule(t, "a11")}, Options{Workers: workers, Grain: 1})
+		defer m.Close()
+		var opens, wakes []Command
+		for key := range 2000 {
+			opens = append(opens, call(t, m, "open", `{"key": "%d", "once": 1, "note": "leave"}`, key))
+			wakes = append(wakes, Command{Kind: Wake, Key: fmt.Append(nil, key)})
+		}
+		apply(t, m, opens...)
+		commands := upgradeCommands(m, stepsModule(t, "b11"), nil)
+		commands[len(commands)-1].Probation = protocol.UsualTerms
+		apply(t, m, commands...)
+		// Only a key that has gone fits, and not its entry.
+		fill := func(int, *Receipt) { m.shadow.bytes = mostShadowBytes - quotaBytes([]byte("2000"), 0) }
+		fill(0, nil)
+		for batch := range slices.Chunk(encodeAll(wakes), 20) {
+			if err := m.Apply(2*second, batch, fill); err != nil {
+				t.Fatal(err)
+			}
+			m.Settle(m.Index())
+		}
+		if digests = append(digests, m.Digest()); m.Digest() != digests[0] || m.shadow.root == nil {
+			t.Errorf("on %d workers the digest is %v, and on one %v", workers, m.Digest(), digests[0])
+		}
+	}
+}
+
 func TestAShadowHoldsWhatAMapWould(t *testing.T) {
 	var s shadow
 	random, want := rand.New(rand.NewPCG(1, 2)), map[string]bool{}

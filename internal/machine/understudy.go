@@ -181,6 +181,7 @@ func (s *understudy) follow(c cue) (err error) {
 	case len(c.method) > 0:
 		_, err = s.run(o)
 	default:
+		s.recorder.Begin(s.table.Pending()) // Its last overlay may hold drafts, which differ from replica to replica.
 		s.tx.reset(s.worker, s, o, new(execution))
 		_, err = s.tx.touch(c.args)
 	}
