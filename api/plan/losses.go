@@ -24,11 +24,16 @@ func (p *Plan) Guard(s Safeguards) {
 	var lost []string
 	var keepable bool
 	for _, f := range r.Fields {
-		// A timer that is moved still runs, and the forecast warns of what it does then. But one that is due at once leaves no time to set it again.
+		// A timer that is moved still runs, and the forecast warns of what it does then.
 		mayGarble := f.Alters() && !slices.Contains(r.OnlyFilled, f.Name) && !strings.HasPrefix(f.Name, "timer:")
-		loses := f.Emptied > 0 || slices.Contains(r.DueAtOnce, f.Name) || f.Kind == Removed || s.KeepIfRoom && mayGarble
+		loses := f.Emptied > 0 || f.Kind == Removed || s.KeepIfRoom && mayGarble
 		if loses && !(p.keeps() && r.converts(f.Name)) && !slices.Contains(s.Discard, f.Name) {
 			lost, keepable = append(lost, f.Name), keepable || r.converts(f.Name)
+		}
+	}
+	for _, timer := range r.DueAtOnce { // which leaves no time to set it again
+		if !slices.Contains(lost, timer) && !slices.Contains(s.Discard, timer) {
+			lost = append(lost, timer)
 		}
 	}
 	if len(lost) > 0 {

@@ -48,6 +48,16 @@ func TestARewriteKeepsWhatItDestroysOrHasItNamed(t *testing.T) {
 	}
 }
 
+// A long plan leaves out the fields that were added.
+func TestATimerThatIsDueAtOnceBlocksThoughItIsNotListed(t *testing.T) {
+	for _, discard := range [][]string{nil, {"timer:expire"}} {
+		p := Plan{KeepOld: true, Records: Records{Converts: true, DueAtOnce: []string{"timer:expire"}}}
+		if p.Guard(Safeguards{Discard: discard}); (p.Outcome == Blocked) != (discard == nil) {
+			t.Errorf("discarding %v, the plan is %v", discard, p.Outcome)
+		}
+	}
+}
+
 // A replica of release 1.3.0 does not list the tables that a rewrite converts.
 func TestNoOldRowKeepsATimer(t *testing.T) {
 	p := Plan{KeepOld: true, Records: Records{Converts: true, Fields: []Field{{Name: "timer:renew", Kind: Kept, Changed: 1, Emptied: 1}}}}

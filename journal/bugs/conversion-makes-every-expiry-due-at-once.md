@@ -8,7 +8,7 @@
 
 **Fix.** A timer that was still to come, and that the conversion makes due within a minute, blocks as `field_lost` unless `--discard` names it. One that is moved to any later time still only warns.
 
-An independent test, by a model, then did the same with a timer that the keys did not have before, so that now blocks too. It also cancelled every timer with `--keep-old`, when all the replicas were of 1.3.0: they list no tables, and a timer was taken for one that is kept.
+An independent test, by a model, then did the same with a timer that the keys did not have before, so that now blocks too, even if the plan is too long to list that timer. It also cancelled every timer with `--keep-old`, when all the replicas were of 1.3.0: they list no tables, and a timer was taken for one that is kept.
 
 **Tests.** `TestAConversionThatMakesATimerDueAtOnceMustNameIt` and `TestNoOldRowKeepsATimer` fail without the fix.
 
