@@ -11,7 +11,11 @@ import (
 
 // Referees returns the versions that a probation asks whether the new rules are to blame for a call. The first is the one
 // that a rollback would bring back. If that is unproven, it may share the flaw, so the latest proven one is asked too.
+// Rules that were proven, and have only been activated again, are their own referee.
 func (c *Catalog) Referees() []*Version {
+	if same := c.provenRepeat(); same != nil {
+		return []*Version{same}
+	}
 	previous, obstacle := c.Previous()
 	if obstacle != nil {
 		return nil
@@ -28,6 +32,21 @@ func (c *Catalog) Referees() []*Version {
 		return []*Version{previous}
 	}
 	return []*Version{previous, proven}
+}
+
+// provenRepeat returns the latest proven version that the one on probation repeats, with no other rules between them, or nil.
+func (c *Catalog) provenRepeat() *Version {
+	active := c.Active()
+	if !release.OnlyNewFailuresCount.At(c.Level) || active.Probation.Verdict != protocol.ProbationRunning {
+		return nil
+	}
+	for n := active.Number - 1; c.Repeats(n, active.Module); n-- {
+		switch v := &c.Versions[n-1]; v.Probation.Verdict {
+		case "", protocol.ProbationPassed, protocol.ProbationOverruled:
+			return v
+		}
+	}
+	return nil
 }
 
 // unproven reports whether a version's probation was cut short, and too few calls have run since to have completed it.

@@ -11,8 +11,8 @@ import (
 //
 //   - They do not fail it on their own rows. So the new rules have spoilt a row, and the failure counts.
 //   - They do, and the shadow is whole. So the call would have failed with no upgrade, and is excused.
-//   - They do, but the shadow is partial. Then nothing can tell an old flaw from a spoilt row. The failure counts, but as an unclear one.
-//     Those alone fail a probation without a rollback: any caller could have caused them, so the operator decides.
+//   - They do, but the shadow is partial, or lacks a row that the call met. Then nothing can tell an old flaw from a spoilt row.
+//     The failure counts, but as an unclear one. Those alone fail a probation without a rollback: any caller could have caused them, so the operator decides.
 
 // A finding is a question whose failure counts.
 type finding struct{ method, by []byte }
@@ -33,9 +33,9 @@ func (s *understudy) answer(c cue, o *order) error {
 		return err
 	}
 	s.burned += max(s.tx.fuel+s.spent, leastShadowFuel)
-	if s.questions--; outcome != Failed || s.lackedARow(c.rows) {
+	if s.questions--; outcome != Failed {
 		s.findings = append(s.findings, finding{c.method, c.by})
-	} else if s.partial {
+	} else if s.partial || s.lackedARow(c.rows) {
 		s.leaveUnclear(c)
 	}
 	return nil

@@ -20,6 +20,8 @@ func TestAProbationBlamesTheVersionThatBroughtAFlaw(t *testing.T) {
 	}{
 		"an old flaw":                              {[]string{"dearer", crash}, "whole, dearer running"},
 		"an old flaw, after two upgrades":          {[]string{"dearer", "whole", crash}, "whole, dearer cut short, whole running"},
+		"an old flaw, and the same rules again":    {[]string{"fee unwatched", "whole unwatched", "whole", "whole", crash}, "whole, fee, whole, whole cut short, whole running"},
+		"a new flaw, and the same rules again":     {[]string{"fee unwatched", "whole", "whole", crash}, "whole, fee, whole cut short, whole failed, fee"},
 		"a new flaw":                               {[]string{"fee unwatched", "dearer", crash}, "whole, fee, dearer failed, fee"},
 		"a new flaw, and then a new price":         {[]string{"fee unwatched", "whole", "dearer", crash}, "whole, fee, whole cut short, dearer failed, whole failed, fee"},
 		"a flaw in a layout, and then a new price": {[]string{"tenths", "fixed", crash}, "whole, tenths cut short, fixed failed, tenths failed"},
@@ -76,7 +78,7 @@ func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
 		"an old flaw, after two upgrades":       {"d choose rent x rent", 2, 1, true},
 		"a spoilt record":                       {"u choose", 1, 1, false},
 		"a spoilt record that was sound":        {"choose u choose rent", 1, 1, false},
-		"a record that only the new rules make": {"w choose", 3, 2, false},
+		"a record that only the new rules make": {"w choose", 3, 1, false},
 		"a record that was made blank":          {"z choose", 0, 2, false},
 		"a spoilt record, and then a price":     {"u choose d rent", 1, 1, false},
 	} {

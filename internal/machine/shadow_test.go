@@ -279,6 +279,19 @@ func TestAnOldFlawIsExcusedAfterTheRepairOfAJob(t *testing.T) {
 	}
 }
 
+// The proven rules fail that call with the row, and also without it.
+func TestAnOldFlawOnARowThatOnlyTheNewRulesMakeRollsNothingBack(t *testing.T) {
+	p := startPlans(t)
+	p.upgrade("w")
+	p.choose("a", 3)
+	for range 101 {
+		receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": 2}`))
+	}
+	if p.Catalog().Active().Number != 2 || p.verdict(2) != protocol.ProbationFailed {
+		t.Errorf("version 2 has %s, and version %d is active", p.verdict(2), p.Catalog().Active().Number)
+	}
+}
+
 func TestAShadowThatOverflowsWhileItIsBehindBlamesNoCall(t *testing.T) {
 	p := startPlans(t)
 	p.choose("a", 2)
