@@ -27,7 +27,7 @@ func (r *Replica) newFeeder(fanout int, gap time.Duration) *tree.Feeder {
 			s := r.role.stock()
 			s.Limit, s.Time, s.Snapshot = r.advice.Limit(), r.clock.AgreedAt(r.loop.Elapsed()), r.keeper.Snapshots.OnDisk().Index
 			s.Smallest, s.DisksFull = r.advice.Room().Smallest, r.advice.DisksFull()
-			s.Reluctant = s.Reluctant || r.reads.hang()
+			s.Reluctant = s.Reluctant || r.reads.trouble() != ""
 			return s
 		},
 	})

@@ -57,8 +57,8 @@ func (r *voting) condition(v *govern.Vitals, grace int) {
 		v.Ending = "it is being removed"
 	case r.standstill.lasts():
 		v.Unfit = "it orders none of the commands that wait"
-	case r.reads.hang():
-		v.Unfit = "a read of its log hangs"
+	case r.reads.trouble() != "":
+		v.Unfit = r.reads.trouble()
 	case !r.roster.VotesHere():
 		v.Unfit = "it does not vote"
 	case r.queue.Crowded():
@@ -81,13 +81,17 @@ func (r *voting) govern() {
 	own := r.roster.Own()
 	c := govern.Cluster{Size: r.roster.Counted().Len(), Voters: r.voters[:0], Leader: r.raft.Leader(), Gap: r.scale.batchGap}
 	c.Saving = time.Duration(r.saving) * consensus.TickInterval
+	c.CannotRead = r.reads.trouble() != ""
 	c.Committed = r.raft.Holds(consensus.Position{Term: r.raft.Term(), Index: r.raft.Commit()})
 	c.Voters = append(c.Voters, govern.Voter{Vitals: own.Vitals, Number: r.Self, Site: r.who.Site, RoundTrips: own.RoundTrips})
 	// Its neighbours may be no better off with a new module, and their next reports will tell.
 	r.condition(&c.Voters[0].Vitals, 2*members.ReportTicks)
 	for voter, p := range r.roster.Others() {
 		if r.roster.Present(voter) {
-			c.Voters = append(c.Voters, govern.Voter{Vitals: p.Report.Vitals, Number: voter, Site: r.contacts.Voter(voter).Site, RoundTrips: p.Report.RoundTrips})
+			c.Voters = append(c.Voters, govern.Voter{
+				Vitals: p.Report.Vitals, Number: voter, Site: r.contacts.Voter(voter).Site, RoundTrips: p.Report.RoundTrips,
+				HasOldLog: p.Report.Last+1 >= r.raft.Cached(),
+			})
 		}
 	}
 	if r.sweeping() {

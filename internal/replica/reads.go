@@ -13,13 +13,20 @@ import (
 
 // This file reads the log from the disk, on a lane, so that a read which hangs holds up only those who need it.
 
-// hungRead is how long a read may take before the replica leaves it to others to lead, and to feed observers.
-const hungRead = 2 * time.Second
+// A replica leaves it to others to lead, and to feed observers, while a read has taken hungRead. So it does for
+// slowReadsMemory once several have each taken slowRead, and hungRead in all, with no longer pause than that between them.
+const (
+	hungRead, slowRead = 2 * time.Second, 200 * time.Millisecond
+	slowReadsMemory    = 10 * time.Second
+)
 
 // reads times those that are on the lane.
 type reads struct {
 	first   syncs
 	waiting int
+
+	slowFor, slowAt time.Duration // what the latest slow ones took in all, and when the last of them ended
+	slowUntil       time.Duration
 }
 
 func (s *reads) begin() {
@@ -29,13 +36,35 @@ func (s *reads) begin() {
 }
 
 func (s *reads) end() {
+	if s.first.exceeds(slowRead) {
+		s.noteSlow(s.first.loop.Elapsed(), s.first.running())
+	}
 	s.first.end()
 	if s.waiting--; s.waiting > 0 {
 		s.first.begin()
 	}
 }
 
-func (s *reads) hang() bool { return s.first.exceeds(hungRead) }
+func (s *reads) noteSlow(now, took time.Duration) {
+	if now-took > s.slowAt+hungRead {
+		s.slowFor = 0
+	}
+	if s.slowFor > 0 && s.slowFor+took >= hungRead {
+		s.slowUntil = now + slowReadsMemory
+	}
+	s.slowFor, s.slowAt = s.slowFor+took, now
+}
+
+// trouble says what keeps the replica from sending its log to others, if anything does.
+func (s *reads) trouble() string {
+	switch {
+	case s.first.exceeds(hungRead):
+		return "a read of its log hangs"
+	case s.first.loop.Elapsed() < s.slowUntil:
+		return "reads of its log are slow"
+	}
+	return ""
+}
 
 // Unread is a part of the log that is only on the disk. Its zero value is no part.
 type Unread struct {

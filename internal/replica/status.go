@@ -144,8 +144,8 @@ func (r *Replica) alarms() []string {
 	if r.syncs.slow() && !r.broken { // a sync that failed never ends
 		alarms = append(alarms, "its disk is slow to sync, so it will not lead")
 	}
-	if r.reads.hang() {
-		alarms = append(alarms, "a read of its log hangs, so it will not lead or feed observers; check its disk")
+	if trouble := r.reads.trouble(); trouble != "" {
+		alarms = append(alarms, trouble+", so it will not lead or feed observers; check its disk")
 	}
 	if c := r.Catalog(); c != nil && c.Migration != nil && c.Migration.Stuck > 0 {
 		alarms = append(alarms, fmt.Sprintf("%d of the records could not be converted; see `rulebook upgrade --repair`", c.Migration.Stuck))

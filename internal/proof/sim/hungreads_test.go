@@ -40,6 +40,42 @@ func TestALeaderWhoseReadsHangGoesOnVotingAndHandsOver(t *testing.T) {
 	})
 }
 
+// r1 cannot replay its log, nor send r3 what that lacks. So no voter serves to which it could hand over.
+func TestALeaderWhoseReadsHangHandsOverThoughNobodyServes(t *testing.T) {
+	withLogsOnDisk(t, func(s *story) {
+		s.do("stop r3")
+		s.do("pay 50")
+		s.do("stop r1 r2")
+		s.machines[1].readsHang = true
+		s.do("start r1 r3")
+		s.do("wait 1s")
+		s.do("start r2")
+		if s.do("wait 500ms"); s.lastLeader != 1 {
+			t.Fatalf("r%d leads", s.lastLeader)
+		}
+		s.do(`until r2 r3 say within 10s "serving"`)
+	})
+}
+
+func TestALeaderWhoseReadsAreSlowHandsOver(t *testing.T) {
+	withLogsOnDisk(t, func(s *story) {
+		s.do("pay 10")
+		h := s.machines[s.lastLeader]
+		h.readsIn = 500 * time.Millisecond
+		whole := must(h.boot.replica.ReadLog(0, consensus.Position{}))
+		for range 6 {
+			must(s.readUnread(h, must(h.boot.replica.ReadLog(whole.Base+1, whole.Last)).Unread))
+		}
+		s.do("until " + h.who.Name + ` says within 0s "reads of its log are slow"`)
+		if s.do("wait 1s"); s.lastLeader == h.voter {
+			t.Error("it still leads")
+		}
+		if s.do("wait 10s"); len(h.boot.replica.Status().Alarms) > 0 {
+			t.Errorf("its alarms stay: %v", h.boot.replica.Status().Alarms)
+		}
+	})
+}
+
 func TestAnObserverLeavesAParentWhoseReadsHang(t *testing.T) {
 	withLogsOnDisk(t, func(s *story) {
 		s.addObservers(2, "A")
