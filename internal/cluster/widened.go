@@ -40,7 +40,7 @@ func checkGrants(dir string, holders []holder) error {
 			return fmt.Errorf("%s is damaged: %w", grantFile(dir, h.Name), err)
 		}
 		hasIt := func(other holder) bool { return other.Member == h.Member && other.grant.covers(latest) }
-		if latest.covers(h.grant) && !slices.ContainsFunc(holders, hasIt) {
+		if !slices.ContainsFunc(holders, hasIt) {
 			return fmt.Errorf("nothing was changed, since %s was last issued credentials that allow more than those in %s. "+
 				"To keep that permission, put their folder in its place. To end it, delete %s", h.Name, h.folder, grantFile(dir, h.Name))
 		}
