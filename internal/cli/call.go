@@ -29,14 +29,11 @@ type callCommand struct {
 	target
 }
 
-// givenKey cannot be given empty, as by a script whose variable is not set. Its call would have no key, and run again if it were repeated.
+// givenKey is one that means the same over HTTP.
 type givenKey string
 
 func (k *givenKey) UnmarshalText(text []byte) error {
-	if *k = givenKey(text); *k == "" {
-		return errors.New("it is empty: give one, or leave the flag out")
-	}
-	if api.Padded(string(text)) {
+	if *k = givenKey(text); api.Padded(string(text)) {
 		return errors.New("it begins or ends with white space, which HTTP would drop: leave that out")
 	}
 	return nil
