@@ -8,6 +8,8 @@
 //	packets.txt   one of each message between replicas
 //	archive/      from level 4 on, an archive of the same cluster, and in feed.jsonl some of its feed
 //	repairs/      at level 4, an archive and a backup of another cluster, whose job and migration were repaired half way
+//	probation.backup, job.backup
+//	              at level 5, snapshots in a probation whose shadow is behind, and in a job that has been repaired
 //
 // The archives of the earlier levels are in cmd/rulebook/testdata/stored.
 //
@@ -15,4 +17,11 @@
 // record a released level again. Make the change part of a new level, as docs/levels.md says, and record that one:
 //
 //	go test ./internal/proof/levels -record N
+//
+// A level that no release has yet may still change. After each such change, delete its folder, record it again, and commit that:
+//
+//	rm -r internal/proof/levels/testdata/level-N
+//	go test ./internal/proof/levels -record N
+//
+// Its scripts, level-N.txtar and reading-N.txtar, hold for every recording. A test under the tag long keeps that so.
 package levels

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/node"
@@ -30,36 +31,34 @@ import (
 
 var record = flag.Int("record", 0, "record the fixtures of this level, which must have none")
 
-// unreleased is the level that is being written, or 0.
-const unreleased = 5
-
 func TestMain(m *testing.M) { story.Main(m) }
 
 func TestReleasedLevelsAreUnchanged(t *testing.T) {
 	if *record != 0 {
-		recordDisk(t, *record)
+		stored(*record).record(t)
 	}
 	for level := release.LowestRead; level <= release.Highest; level++ {
-		t.Run(fmt.Sprint(level), func(t *testing.T) {
-			if level == unreleased && level != *record {
-				t.Skip("this level may still change, so it has no fixtures yet")
-			}
-			compare(t, level, "digests.txt", replay(t, level))
-			compare(t, level, "packets.txt", packets(t, level))
-		})
+		t.Run(fmt.Sprint(level), stored(level).verify)
 	}
 }
 
-// Digests show that the bytes are read as they were written. This shows that they still mean the same to a user.
-func TestTheCommandsReadLevel4(t *testing.T) { runScript(t, 4, "testdata/reading-4.txtar") }
+// Digests show that the bytes are read as they were written. These show that they still mean the same to a user.
+func TestTheCommandsReadLevel4(t *testing.T) { stored(4).runScript(t, "reading") }
+func TestTheCommandsReadLevel5(t *testing.T) { stored(5).runScript(t, "reading") }
 
-func TestRepairsOfLevel4ReplayAsTheyRan(t *testing.T) {
-	runScript(t, 4, "testdata/reading-repairs-4.txtar")
+func TestRepairsOfLevel4ReplayAsTheyRan(t *testing.T) { stored(4).runScript(t, "reading-repairs") }
+
+// fixtures are the files of one level.
+type fixtures struct {
+	level int
+	dir   string
 }
 
-func folder(level int, names ...string) string {
-	return filepath.Join("testdata", fmt.Sprint("level-", level), filepath.Join(names...))
+func stored(level int) fixtures {
+	return fixtures{level, filepath.Join("testdata", fmt.Sprint("level-", level))}
 }
+
+func (f fixtures) path(name string) string { return filepath.Join(f.dir, name) }
 
 func check(t *testing.T, err error) {
 	t.Helper()
@@ -68,42 +67,47 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// recordDisk runs a level's script on a real cluster, which leaves its files in $FIXTURES.
-func recordDisk(t *testing.T, level int) {
-	check(t, os.Mkdir(folder(level), 0o755)) // which fails for a level that has been recorded
-	if !t.Run("record", func(t *testing.T) { runScript(t, level, folder(level)+".txtar") }) {
+// record runs the level's script on a real cluster, which leaves its files in $FIXTURES.
+func (f fixtures) record(t *testing.T) {
+	check(t, os.Mkdir(f.dir, 0o755)) // which fails for a level that has been recorded
+	if !t.Run("record", func(t *testing.T) { f.runScript(t, "level") }) {
 		t.FailNow()
 	}
+	check(t, os.WriteFile(f.path("digests.txt"), []byte(f.replay(t)), 0o644))
+	check(t, os.WriteFile(f.path("packets.txt"), []byte(packets(t, f.level)), 0o644))
 }
 
-func runScript(t *testing.T, level int, script string) {
-	fixtures, err := filepath.Abs(folder(level))
+func (f fixtures) verify(t *testing.T) {
+	f.compare(t, "digests.txt", f.replay(t))
+	f.compare(t, "packets.txt", packets(t, f.level))
+}
+
+// runScript runs testdata/NAME-LEVEL.txtar.
+func (f fixtures) runScript(t *testing.T, name string) {
+	dir, err := filepath.Abs(f.dir)
 	check(t, err)
-	story.Run(t, testscript.Params{Files: []string{script}, Setup: func(env *testscript.Env) error {
-		env.Setenv("FIXTURES", fixtures)
+	story.Run(t, testscript.Params{Files: []string{fmt.Sprintf("testdata/%s-%d.txtar", name, f.level)}, Setup: func(env *testscript.Env) error {
+		env.Setenv("FIXTURES", dir)
 		return nil
 	}})
 }
 
-func compare(t *testing.T, level int, name, got string) {
+func (f fixtures) compare(t *testing.T, name, got string) {
 	t.Helper()
-	if level == *record {
-		check(t, os.WriteFile(folder(level, name), []byte(got), 0o644))
-	}
-	recorded, err := os.ReadFile(folder(level, name))
+	recorded, err := os.ReadFile(f.path(name))
 	check(t, err)
 	lines := strings.Split(got+"the end", "\n")
 	for i, want := range strings.Split(string(recorded)+"the end", "\n") {
 		if lines[i] != want {
 			t.Fatalf("format level %d has been altered, so binaries of two releases would disagree. See doc.go.\n%s:%d has\n%s\nand this binary gives\n%s",
-				level, folder(level, name), i+1, want, lines[i])
+				f.level, f.path(name), i+1, want, lines[i])
 		}
 	}
 }
 
 // replay opens a copy of a level's disk, runs its log on its snapshot, and describes each step.
-func replay(t *testing.T, level int) string {
-	disk := openCopy(t, folder(level, "disk"))
+func (f fixtures) replay(t *testing.T) string {
+	disk := openCopy(t, f.path("disk"))
 	saved := disk.Saved()
 	snapshot, file, err := disk.OpenSnapshotFile()
 	check(t, err)
@@ -111,16 +115,21 @@ func replay(t *testing.T, level int) string {
 	state, err := node.OpenReplay(file)
 	check(t, err)
 	defer state.Close()
-	backup := openBackup(t, folder(level, "last.backup"))
+	backups, err := filepath.Glob(f.path("*.backup"))
+	check(t, err)
 
 	var text strings.Builder
 	fmt.Fprintf(&text, "disk: level %d, term %d, vote %d, commit %d, batches %d to %d, rolls %x\n",
 		disk.Level(), saved.Term, saved.Vote, saved.Commit, saved.Base.Index+1, saved.Last, saved.Rolls)
 	fmt.Fprintf(&text, "snapshot: batch %d, index %d, digest %v\n", snapshot.Meta.Index, state.Index(), state.Machine().Digest())
-	fmt.Fprintf(&text, "backup: level %d, index %d, digest %v\n", backup.Catalog().Level, backup.Index(), backup.Machine().Digest())
+	unmet := map[protocol.Digest]string{}
+	for _, path := range backups {
+		backup := openBackup(t, path)
+		fmt.Fprintf(&text, "backup: level %d, index %d, digest %v\n", backup.Catalog().Level, backup.Index(), backup.Machine().Digest())
+		unmet[backup.Machine().Digest()] = path
+	}
 	entries, err := disk.Entries(snapshot.Meta.Index+1, saved.Last+1, math.MaxUint64)
 	check(t, err)
-	metBackup := false
 	for _, e := range entries {
 		batch, before := consensus.Batch{Position: consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}, Data: e.GetData()}, state.Index()
 		if consensus.IsRoll(batch.Data) {
@@ -143,11 +152,11 @@ func replay(t *testing.T, level int) string {
 			if slices.ContainsFunc(kinds, steers) {
 				readBack(t, m)
 			}
-			metBackup = metBackup || m.Digest() == backup.Machine().Digest()
+			delete(unmet, m.Digest())
 		}
 	}
-	if !metBackup {
-		t.Error("the log never leads to the state in the backup")
+	for _, path := range unmet {
+		t.Errorf("the log never leads to the state in %s", path)
 	}
 	return text.String()
 }
