@@ -51,6 +51,13 @@ On two cores, from empty caches, `go test ./...` passed in 27 minutes.
   The test passed 35 runs by itself, and we wrongly suspected its workers. The shared cache knows a host module by its address, and let an empty one's be used again (579a1ae1). That takes an earlier test which leaves one behind.
   With that trigger amplified, it failed 9 times of 9 before the remedy, and 0 of 8 after.
 
+## Fewer racing scripts at once
+
+`grow-and-shrink` once ran out of its two minutes in a rehearsal, while fifteen scripts with racing replicas shared twelve cores. Its start had taken 78 s, against 10 s alone.
+That feeds on itself: the load goes on meanwhile, so the rehearsal has more calls to replay, up to its 50,000, and less of a core for each.
+Alone on four cores, with that many calls, the replay took 40 s and the upgrade ended. Four copies on three cores did not even compile the rules in time. We did not catch the starved rehearsal itself again, so that it was slow and not stuck is inferred.
+That step now runs five scripts at a time. No script or limit changed.
+
 ## What is left
 
 Tests with real processes still depend on real time through their limits: two minutes for a condition, and the cluster's own timeouts. A machine that is starved enough fails them.

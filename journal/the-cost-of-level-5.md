@@ -125,3 +125,18 @@ The figures are in the order of the runs. A window's figure is the p99 of its wr
 Through Diameter, the price change's window and the p99 were lower in every run of the new commit. Its window while rewriting was higher in two runs than in either quiet run of the old, and that rewrite up to 0.5 s longer; three pairs do not settle that.
 No change of capacity shows: the runs overlap, and both commits got faster from turn to turn. No cost shows in cores or memory.
 The fixes were timed together, and not one by one.
+
+## Gaps
+
+Commits 5160a79d and 4e40f639 ran `failover.json` in turn, uncut, three times each, under their own drills, on one machine with 32 AMD EPYC cores. All 122 million commands were answered, and every answer was right.
+The host kept the cores waiting for 40, 4 and 34 s in the runs of 5160a79d, and for 2, 9 and 13 s in the others.
+
+| In ms, in the order of the runs | 5160a79d | 4e40f639 |
+|---|---|---|
+| The gap when the leader is killed | 468, 312, 335 | 324, 337, 588 |
+| When its site is cut off | 425, 402, 373 | 459, 622, 426 |
+| When it is paused | 508, 472, 511 | 455, 504, 520 |
+| The slowest command | 526, 491, 525 | 499, 664, 613 |
+| p99 | 99, 80, 89 | 91, 94, 92 |
+
+The loss of a site cost more in every run of the new commit, by 24 to 220 ms. Three pairs do not settle that, and we did not trace it.

@@ -29,6 +29,14 @@ In that run of `bare` the log never stopped. It ran 300 commands a second with 3
 By reading, few were refused because admission takes 4,000 commands on trust whenever no queue stands at the leader. [That trust was a choice](surges-and-shares.md#slow-rules-over-http), and it is unchanged.
 One more run, with twelve replicas on the three cores, passed. It refused 10,417 attempts as `overloaded`, and answered within 0.2, 1.7 and 0.3 s of each veteran's death.
 
+## Gaps of 1 to 2.1 s
+
+Those were seen on separate machines, when a site or a leader was lost or returned. Two causes were mended before release 1.3.0: [too much in flight to returning voters](separate-machines.md#a-sites-return-cost-more-than-its-loss), and [a slow election](a-shorter-gap.md). One cut of a second was never explained.
+
+We ran the whole of `failover.json` on one machine with 32 cores, three times each for release 1.3.0 and for 4e40f639. It offers 120,000 commands a second, and loses the leader or its site three times, twice in a rewrite.
+In those 18 losses and 18 returns no command waited longer than 664 ms. [The figures](the-cost-of-level-5.md#gaps) are with the costs. Five shorter runs on nine cores, at 20,000 a second, had none over 609 ms.
+So we have no case left to make a test of. That does not show that separate machines, whose hosts take cores away, always keep the promise.
+
 ## Unsteady tests
 
 | Test | Finding |

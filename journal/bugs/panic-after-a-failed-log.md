@@ -8,7 +8,7 @@
 
 **Fix.** `Lost` is guarded like the others, and `Vouch` catches a failure too. We went through the replica's other entrances: the rest are guarded, or read no log.
 
-**Test.** `failed-log-then-closed-connection.txt`.
+**Test.** `failed-log-then-closed-connection.txt` and `failed-save-then-closed-connection.txt`.
 
 **Cost.** None.
 

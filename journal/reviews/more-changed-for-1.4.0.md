@@ -97,7 +97,7 @@ Four more independent reviews, by models, read the tests that changed after a3ce
 | `TestOneNameCannotHideAnothersArchive` | It retires the false archives that a revocation alone used to end | Kept: ending them left a gap in a true archive whose key was replaced |
 | `TestANoticeOfRelease130OutlastsTheUpgrade` | It was replaced, since every expiry that 1.3.0 set now comes two years late | Kept: nothing shows whether such an account was used, and the subscriber has the benefit of the doubt |
 | `TestASecondBacklogIsChargedAfterALongOneOfTheSameTime` | Its second backlog lies in only one gap between live events | The other case is a known issue |
-| `failed-log-then-closed-connection.txt` | The replica now halts at its start, before it has a leader to lose | Still narrower |
+| `failed-log-then-closed-connection.txt` | The replica now halts at its start, before it has a leader to lose | Narrower. `failed-save-then-closed-connection.txt` now has the leader first, and fails without the guard |
 
 ## Not reviewed
 
