@@ -130,6 +130,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A dry run said that an upgrade would go ahead, and the upgrade was then refused](dry-run-passes-what-a-replica-refuses.md)
 - [A row that an earlier upgrade kept left a record stuck for good](earlier-kept-row-leaves-a-record-stuck-for-good.md)
 - [Emptying a list left its kept rows](emptied-list-keeps-its-old-rows-and-a-mend-revives-them.md)
+- [`upgrade --at ''` upgraded at once](empty-at-upgrades-at-once.md)
 - [With a site excused, a minority of empty disks stops the cluster for good](empty-disks-wait-for-an-excused-site.md)
 - [An empty `Idempotency-Key` counted as none](empty-header-is-no-key.md)
 - [`call --key ''` ran with no key](empty-key-is-no-key.md)
@@ -143,6 +144,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a power cut, an excused voter that showed itself for a moment stopped the cluster](excused-voter-shows-up-after-a-power-cut.md)
 - [Expired receipts were freed by count, so their memory outgrew the quota](expired-receipts-outgrow-their-quota.md)
 - [An export did not mark the lines that rested on its own steps](export-does-not-mark-steps-that-it-ran.md)
+- [The Kafka exporter said nothing while its archive's folder hung](exporter-is-silent-about-a-hung-archive.md)
 - [An exporter overwrote a topic's note that it could not read](exporter-overwrites-a-note-that-it-could-not-read.md)
 - [A failed probation paused an unrelated job](failed-probation-pauses-a-job.md)
 - [A failed save of the voters or the revoked names was not tried again](failed-save-counts-as-done.md)
@@ -169,6 +171,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A full memory refused resends and deletes, and let sweeps, modules and jobs through](full-memory-refuses-resends-and-not-sweeps.md)
 - [With the quota overdrawn, a key whose timer repeats could soon not be deleted](full-quota-locks-a-key-whose-timer-repeats.md)
 - [A full quota refused reads in a migration](full-quota-refuses-reads.md)
+- [Timers that deleted records forked the replicas, if a probation's shadow was full](full-shadow-forks-the-replicas.md)
 - [The gateway ignored two of RFC 8506's ids, and sent 5014 with no Failed-AVP](gateway-ignores-ids-of-the-rfc.md)
 - [A gateway under a new name charged dated copies again](gateway-under-a-new-name-charges-a-dated-copy-again.md)
 - [Gateways under different names could disagree in silence](gateways-under-two-names-disagree.md)
@@ -231,16 +234,19 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The exporter's advice did not mend a loss from before a restore](kafka-gives-wrong-advice-for-a-loss-before-a-restore.md)
 - [After Kafka refused a batch, later writes overtook it](kafka-later-writes-overtake-refused-ones.md)
 - [A lifted `order` ran ahead of the clock, and an exporter that forgot the lift lost writes](kafka-lift-runs-ahead-of-the-clock.md)
+- [The exporter lifted `order` where nothing would remember that, and consumers dropped later writes](kafka-lifts-an-order-that-nothing-remembers.md)
 - [A reset with a narrower filter lifted old writes, and all were booked twice](kafka-lifts-what-release-1.3.0-sent.md)
 - [The exporter made a lost topic again with too few partitions, and sent nothing more](kafka-makes-a-lost-topic-too-small.md)
 - [`kafka --after now` skipped the writes that were made while it waited for the brokers](kafka-now-moves-while-it-waits.md)
 - [After an override with a slow clock, `order` could still go down](kafka-order-goes-down-without-its-cursor.md)
 - [The exporter panicked when it was stopped while it read from the archive](kafka-panics-while-filling-from-the-archive.md)
 - [After an override, Kafka's documented consumer dropped the new history's writes](kafka-repeats-across-histories.md)
+- [A reset lifted nothing if the cursor had been lost before it](kafka-reset-without-a-cursor-lifts-nothing.md)
 - [The exporter sent a result that a `resolve` had replaced](kafka-sends-a-result-that-resolve-replaced.md)
 - [A job's lines that had been split came again whole, and a consumer dropped them](kafka-sends-split-lines-again-whole.md)
 - [A write of over 900,000 bytes reached Kafka shortened](kafka-shortens-a-large-write.md)
 - [An exporter that was behind at a restore skipped confirmed writes](kafka-skips-its-backlog-after-a-restore.md)
+- [A lost topic that was never noted came again in another form, and steps were booked twice](kafka-splits-a-topic-that-was-never-noted.md)
 - [The steps for Kafka after a salvage lost writes that were kept](kafka-steps-after-a-salvage-lose-kept-writes.md)
 - [One declined call stopped `rulebook kafka` for good](kafka-stopped-for-good-by-one-call.md)
 - [The exporter stopped if the log that could confirm an archive had been trimmed](kafka-stops-once-the-confirming-log-is-trimmed.md)
@@ -253,6 +259,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A killed archiver's upload took the room of every later snapshot](killed-archiver-fills-its-disk.md)
 - [A killed `rejoin` split a history between two folders](killed-rejoin-splits-a-history.md)
 - [A kilobyte that was reported in pieces could go unpaid](kilobyte-in-pieces.md)
+- [A voter that lagged made `revoke` leave a change of voters unsigned](lagging-voter-costs-a-signature.md)
 - [Lanterna's modules could not replace those of release 1.1.0](lanterna-cannot-replace-its-last-release.md)
 - [Below format level 3, a copy that was sent just before `kept_until` could run again](last-minute-at-level-2.md)
 - [A learner's key could still crash every voter, through one on an empty disk](last-term-through-an-empty-disk.md)
@@ -265,6 +272,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A late packet from a dead boot makes a good witness count for nothing](late-packet-voids-a-witness.md)
 - [A late session was refused though its account had forgotten nothing](late-session-is-refused-though-nothing-was-forgotten.md)
 - [After one slow batch, the leader ordered nothing for minutes or days](leader-sleeps-for-hours.md)
+- [A leader whose reads hung, or were slow, kept the lead](leader-that-cannot-read-keeps-the-lead.md)
 - [A withdrawn vote refused an activation, and a rewrite could outgrow a voter that did not rehearse](leads-about-upgrades.md)
 - [A learner's key could depose every leader as soon as it was elected](learner-deposes-every-leader.md)
 - [A learner's key could make a voter answer its clients with other calls' receipts](learner-forges-a-voters-parcels.md)
@@ -277,8 +285,10 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Randomness from a library got no warning](library-randomness-gets-no-warning.md)
 - [The limit on removals did not protect clusters of three or five](limit-on-removals-misses-small-clusters.md)
 - [One voter of an abandoned history stopped the serving cluster's newer voters](list-of-an-abandoned-history.md)
+- [A live event cut a second node's backlog in two](live-event-splits-a-backlog.md)
 - [In an existing data folder, every user of the machine could read the log](log-is-readable-by-all.md)
 - [A long report paid money for bundled grants](long-report-pays-money-for-bundled-grants.md)
+- [One very long request let swapped SIMs spend](long-request-lets-swapped-sims-spend.md)
 - [The longest request runs out of fuel if it is overtaken](longest-overtaken-request-runs-out-of-fuel.md)
 - [The longest request runs out of fuel after an upgrade](longest-request-runs-out-of-fuel.md)
 - [The longest request still runs out of fuel](longest-request-still-runs-out-of-fuel.md)
@@ -301,6 +311,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`status --may-restart` counted a voter whose disk hung](may-restart-counts-a-voter-whose-disk-hangs.md)
 - [Memory rose by more than a packed module for each upgrade](memory-rises-by-more-than-a-module.md)
 - [A mended host's old word that it could not run a module failed the next upgrade](mended-hosts-old-refusal.md)
+- [A missed renewal hid a top-up, so credit expired early](missed-renewal-hides-a-top-up.md)
 - [A missed renewal shortened a bundle that was bought later](missed-renewal-shortens-a-bundle-bought-later.md)
 - [A mistyped `--home-mcc` billed home as the world](mistyped-home-mcc-bills-home-as-the-world.md)
 - [Revoking a mistyped name succeeds](mistyped-name-is-revoked.md)
@@ -312,6 +323,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A power cut destroyed an archive that had just been moved](moved-archive-is-lost-in-a-power-cut.md)
 - [A disk that had moved since it last ran 1.1.0 was vouched for without force](moved-disk-from-1.1.0-needs-no-force.md)
 - [Moving the voters left a gap in an archive that was behind](moving-voters-leaves-a-gap-in-an-archive-that-is-behind.md)
+- [A name's first address that accepted and said nothing kept the voters apart](mute-first-address-keeps-the-voters-apart.md)
 - [A caller whose name was later given to a voter could never be revoked](name-that-can-never-be-revoked.md)
 - [A key that was reused for another command got the first one's answer, once in 2^32 times](narrow-fingerprint.md)
 - [A new disk kept no log for an archive whose archiver was down](new-disk-keeps-no-log-for-an-archive.md)
@@ -332,6 +344,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A cluster that began below level 3 let an observer's key call anything, for as long as nobody set a list](old-cluster-lets-observers-call-anything.md)
 - [A change of voters does not reach a caller's folder, nor the wait of release 1.0.0](old-files-miss-new-voters.md)
 - [One caller rolled back a sound version, with calls that every version fails](old-flaw-in-a-row-rolls-back-a-sound-version.md)
+- [One caller rolled back a sound version, with an old flaw on a row that only the new rules make](old-flaw-on-a-new-row-rolls-back-a-sound-version.md)
 - [The earlier gateway gets 4010 beside rating groups that have moved](old-gateway-gets-4010-beside-moved-rating-groups.md)
 - [A leader from before an outage overtook a `vouch`, so answers were lost and the history kept its name](old-leader-overtakes-a-vouch.md)
 - [Old rows that were kept by default failed legal writes, and left large records stuck](old-rows-take-a-keys-room.md)
@@ -388,6 +401,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A resend in another spelling was refused as `id_reused`](protobuf-zero-makes-a-resend-id-reused.md)
 - [A founder that had stayed up changed the history's name after its override had come to nothing](proven-founder-renames-the-history.md)
 - [A proven founder's first request for votes changed the history's name, if it came late](proven-founders-first-request-still-renames.md)
+- [A provisioned account paid for its IMSI's last holder](provision-ignores-an-imsis-last-holder.md)
 - [A restore failed if the archiver pruned what it had chosen](pruning-overtakes-a-restore.md)
 - [Waiting for a pulse made a distant replica late](pulse-makes-a-distant-replica-late.md)
 - [Surveys that waited for a turn grew without bound, and blocked the operator](queued-surveys-grow-without-bound.md)
@@ -405,6 +419,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The raise to level 5 brought back timers' code that a repair had replaced](raise-to-level-5-undoes-a-repair-of-timers.md)
 - [The Go client dropped the deadline of a read](read-ignores-its-deadline.md)
 - [Under a full quota, a repair took back a balance that had been answered](read-under-a-full-quota-is-taken-back-by-a-repair.md)
+- [A reader of the feed could note the topic `*`](reader-replaces-the-clusters-own-note.md)
 - [`lost` and `salvage` could cost a replica its log](reading-a-log-sets-it-aside.md)
 - [`/readyz` could say "serving" just after a stall, when the replica did not](ready-after-a-stall.md)
 - [From 32 GiB of receipts, the index led to the wrong places](receipt-references-wrap.md)
@@ -441,10 +456,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A repair lifted the pause of the sweep](repair-unpauses-the-sweep.md)
 - [A repair with neither flag shed old rows that `--keep-old` had asked for](repair-with-neither-flag-sheds-old-rows.md)
 - [A repair's plan said that the active rules refused calls that they answered](repairs-plan-misreports-the-active-rules.md)
+- [After proven rules were activated again, one caller brought back the rules before them](repeat-of-proven-rules-falls-back-to-older-ones.md)
 - [Below level 3, a repair that was run twice defeated its probation](repeated-repair-defeats-rollback.md)
 - [Running an upgrade twice made its rollback return to the same rules](repeated-upgrade-defeats-rollback.md)
 - [An upgrade that was run twice passed rules that declined every call](repeated-upgrade-passes-rules-that-decline-every-call.md)
 - [An upgrade that was run again succeeded while its migration ran, or was stuck](repeated-upgrade-returns-early.md)
+- [A replica or a gateway died of SIGHUP in silence, and a replica ignored SIGTERM while it waited for its port](replica-dies-of-a-hang-up.md)
 - [A report on one service did not draw on a grant that was made to several](report-on-part-of-a-grant-is-uncovered.md)
 - [With `--answers /dev/stdout > FILE`, the report overwrote the first answers](report-overwrites-answers-on-standard-output.md)
 - [A request that ran out of fuel lost its usage](request-out-of-fuel-loses-its-usage.md)
@@ -466,6 +483,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a restore, a conversion's events came again with another time](restored-conversion-is-not-recognized-as-a-repeat.md)
 - [After a restore had cancelled a schedule, the feed could not be read from the restored index](restored-index-is-off-by-one.md)
 - [Resuming a migration rewrote the verdict of a version that had been rolled back](resume-rewrites-a-rolled-back-versions-verdict.md)
+- [A retired archive that was resumed as a name's ninth was ignored in silence](resumed-ninth-archive-is-ignored.md)
 - [A retired archive came back through a learner](retired-archive-returns-through-a-learner.md)
 - [A retired SIM's last report was charged again, to the IMSI's next holder](retired-sims-last-report-is-charged-again.md)
 - [A retry hid that a repair had stopped the job](retry-hides-that-a-job-was-stopped.md)
@@ -496,6 +514,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A repair that was rolled back still ran every step that had been due](rolled-back-repair-still-runs-its-steps.md)
 - [A total that panicked in a rolled-back version hid whole keys from every later total](rolled-back-total-that-panics-blinds-the-rehearsal.md)
 - [A rolling change of `--rating-group` dropped granted usage](rolling-change-of-rating-group-drops-granted-usage.md)
+- [A rotation took back a later permission, if that grant also lacked an earlier one](rotation-drops-a-different-permission.md)
 - [A rotation took back a permission that was given later](rotation-takes-back-the-archivers-permission.md)
 - [A rotation took a voter for a learner, by a file that nothing brought up to date](rotation-trusts-a-stale-list.md)
 - [Rules that spoilt records, or followed an unproven layout, passed their probation with every call panicking](rules-that-spoil-records-pass-their-probation.md)
@@ -526,6 +545,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A second `vouch` passed over an observer of the first history](second-vouch-passes-over-an-observer.md)
 - [`serve --data` on a folder that was no replica's moved its files away, and deleted the large ones](serve-destroys-a-foreign-folder.md)
 - [A service released the grant of the rating group with its number](service-releases-a-rating-groups-grant.md)
+- [Once in a probation, all calls waited for up to 0.6 s](shadow-holds-up-every-call.md)
 - [A sheet dropped the rows above its header, and misread others](sheet-drops-the-rows-above-its-header.md)
 - [A price file was keyed by its row numbers](sheet-is-keyed-by-the-wrong-column.md)
 - [A sheet refused the documented guard for zeros](sheet-refuses-the-documented-guard-for-zeros.md)
@@ -544,12 +564,14 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [With slow disks the leader could never be removed, and that blocked every other change of voters](slow-disks-leader-cannot-leave.md)
 - [On a slow link, a reader of the feed dialled again and again, and fell behind](slow-feed-reader-falls-behind.md)
 - [`voters add` promoted a newcomer that had no room, and every new record was then refused](small-newcomer-stops-new-records.md)
+- [An archiver saved a snapshot where the log had ended long before](snapshot-at-an-end-that-has-moved.md)
 - [A restore used a snapshot that only its name tied to the archive](snapshot-does-not-name-its-archive.md)
 - [Once four clocks had been ahead, no replica wrote a snapshot or trimmed its log](snapshots-stop-after-wrong-clocks.md)
 - [A sheet with a free row was refused for a decimal comma](sound-sheet-with-a-free-row-is-refused.md)
 - [After two voters of three had miscomputed, the sound one waited for a snapshot](sound-voter-waits-for-a-snapshot.md)
 - [The remains of a grant kept a service from the one that it shared](spent-grant-blocks-borrowing.md)
 - [A flipped bit in one replica's memory reached a look-up, and the feed](spoilt-memory-reaches-lookup-and-feed.md)
+- [A name that had long stopped archiving counted as the successor of a revoked one](stale-archiver-counts-as-a-successor.md)
 - [The rest of an old gateway's grant stayed reserved, and a bundle was billed in money](stale-grant-bills-a-bundle-in-money.md)
 - [On one busy core, a replica took several times as long to start as it had to](start-compiles-at-a-low-priority.md)
 - [A statement showed an event under its SIM's last holder](statement-bills-a-sims-last-holder.md)
@@ -592,6 +614,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](two-archivers-race-with-retention.md)
 - [Two exporters began one topic in different forms, and a job's steps were booked twice](two-exporters-begin-a-topic-differently.md)
 - [Two different names in a JSON call reached the rules as one](two-names-in-json-become-one-account.md)
+- [Two numbers inside one Subscription-Id got 2001](two-numbers-in-one-subscription-id.md)
 - [An undated copy was charged to its SIM's next holder](undated-copy-follows-its-imsi.md)
 - [An undated event is forgotten at once after events from a fast clock](undated-event-is-forgotten-at-once.md)
 - [One undated event made a backlog free](undated-event-makes-a-backlog-free.md)
@@ -600,6 +623,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A reader that named no history missed a restore](unnamed-reader-misses-a-restore.md)
 - [A rotation that could not reach the cluster gave a removed voter a new key](unreached-rotation-renews-a-removed-voter.md)
 - [A segment that gave an I/O error stopped all later snapshots](unreadable-segment-stops-snapshots.md)
+- [`unsafe_fallback` passed a new build of the unsafe rules, and trusted a stale layout](unsafe-fallback-misses-a-new-build.md)
 - [A restore to an index gave a state that the cluster never had](until-index-is-never-checked.md)
 - [`upgrade` said that the rules were not changed, and then a stray copy changed them](upgrade-forgets-a-stray-copy.md)
 - [An upgrade put off every expiry by a year](upgrade-from-130s-v6-voids-every-notice.md)
@@ -614,6 +638,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`verify` left out a range that could be restored](verify-omits-a-restorable-range.md)
 - [`verify` passed a snapshot that was not of its log](verify-passes-a-foreign-snapshot.md)
 - [A caller's requests for vitals took memory far beyond the budget](vitals-escape-the-budget.md)
+- [Compaction could keep a void cursor in place of a topic's first](void-cursor-replaces-the-first.md)
 - [Losing most volumes during `bootstrap` cost the cluster its credentials](volumes-lost-during-bootstrap.md)
 - [A vote that waited for a lease elected the candidate's next boot, and an answered command was lost](vote-for-an-earlier-boot.md)
 - [A voter could take a caller's name](voter-takes-a-callers-name.md)
