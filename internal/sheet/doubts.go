@@ -30,6 +30,7 @@ func (h *header) checkTitle(lines []line, row *schema.Type) error {
 
 // checkAbove refuses a row above the header that would do as data, as after a sort of the whole file. It is a title's if an
 // empty row comes just before the header, or if its key is a word unlike all the others and the file is not in order.
+// Without fields, any key may be taken for the header. So there only one row can be such a title, and two may be a heading and a key.
 func (h *header) checkAbove(file string, lines []line, row *schema.Type) error {
 	above := h.dataAbove(file, row)
 	sorted := len(above) > 0 && isSorted(slices.Concat(above, []line{{key: h.headings[h.key]}}, lines))
@@ -37,8 +38,8 @@ func (h *header) checkAbove(file string, lines []line, row *schema.Type) error {
 		if onlyKey := len(row.Fields) > 0 && len(a.cells) == h.key+1 && h.width > h.key+1; onlyKey && (!sorted || len(lines) == 0) {
 			continue
 		}
-		noWord := len(row.Fields) > 0 && !strings.ContainsFunc(a.key, unicode.IsLetter)
-		if sorted || len(lines) == 0 || noWord || slices.ContainsFunc(lines, func(l line) bool { return formOf(l.key) == formOf(a.key) }) {
+		noWord := !strings.ContainsFunc(a.key, unicode.IsLetter)
+		if sorted || len(lines) == 0 || noWord || len(row.Fields) == 0 && len(above) > 1 || slices.ContainsFunc(lines, func(l line) bool { return formOf(l.key) == formOf(a.key) }) {
 			return fmt.Errorf("row %d: it would do as data, but lies above the header, in row %d; move the header to the top, or put an empty row below the title", a.number, h.at)
 		}
 	}

@@ -59,6 +59,8 @@ func TestARowThatIsMeantOtherwiseIsRefused(t *testing.T) {
 	const zones, prices = "country,zone\nFR,europe\n", "prefix,price,note\n33,12,France\n"
 	for _, c := range []struct{ fields, file, want string }{
 		{"zone string", "Sorted by,Zone\n" + zones, "row 2: it names the columns"},
+		{"", "Prefix\nuk|voice\nkey\nN/A\n", "row 1: it would do as data, but lies above the header, in row 3"},
+		{"", "118\nkey\nadmin\n", "row 1: it would do as data, but lies above the header, in row 2"},
 		{"price int64", "at,5\nbe,7\ncountry,price\nde,3\n", "row 1: it would do as data, but lies above the header, in row 3"},
 		{"price float64", "Rates;\n44;0,5\nprefix;price\n", "row 2: it would do as data"},
 		{"zone string", "AT,europe\n" + zones, "row 1: it would do as data"},
