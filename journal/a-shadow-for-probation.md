@@ -55,5 +55,5 @@ At first the call that failed paid for all those before it: 93 ms after 10,000 s
 | Is avoided, by keeping only the entries that differ | After a change of prices, every charged account differs |
 | **Fails the probation, but does not by itself roll back** | Chosen. The cluster says what it knows, and the operator decides |
 
-**What stays.** A call that fails only because a new price left another balance counts, since a spoilt row is no different. So does bad input on a row that only the new rules would have made, if the old ones would have declined it for want of that row. If they fail it without the row too, it is [unclear](bugs/old-flaw-on-a-new-row-rolls-back-a-sound-version.md).
+**What stays.** A call that fails only because a new price left another balance counts, since a spoilt row is no different. Bad input on a row that only the new rules would have made is [unclear](bugs/old-flaw-on-a-new-row-rolls-back-a-sound-version.md).
 [A job runs in the shadow too](bugs/job-or-full-shadow-lets-one-caller-roll-back.md), so rows that it spoils are excused. The command that starts a job or a drop still has the shadow catch up in one go, since the pass will overwrite what the deferred calls read.

@@ -13,7 +13,7 @@ import (
 // that a rollback would bring back. If that is unproven, it may share the flaw, so the latest proven one is asked too.
 // Rules that were proven, and have only been activated again, are their own referee.
 func (c *Catalog) Referees() []*Version {
-	if same := c.provenRepeat(); same != nil {
+	if same := c.provenRepeat(c.Active()); same != nil && c.Active().Probation.Verdict == protocol.ProbationRunning {
 		return []*Version{same}
 	}
 	previous, obstacle := c.Previous()
@@ -34,13 +34,12 @@ func (c *Catalog) Referees() []*Version {
 	return []*Version{previous, proven}
 }
 
-// provenRepeat returns the latest proven version that the one on probation repeats, with no other rules between them, or nil.
-func (c *Catalog) provenRepeat() *Version {
-	active := c.Active()
-	if !release.OnlyNewFailuresCount.At(c.Level) || active.Probation.Verdict != protocol.ProbationRunning {
+// provenRepeat returns the latest proven version that a later one repeats, with no other rules between them, or nil.
+func (c *Catalog) provenRepeat(later *Version) *Version {
+	if !release.OnlyNewFailuresCount.At(c.Level) {
 		return nil
 	}
-	for n := active.Number - 1; c.Repeats(n, active.Module); n-- {
+	for n := later.Number - 1; c.Repeats(n, later.Module); n-- {
 		switch v := &c.Versions[n-1]; v.Probation.Verdict {
 		case "", protocol.ProbationPassed, protocol.ProbationOverruled:
 			return v
@@ -50,9 +49,17 @@ func (c *Catalog) provenRepeat() *Version {
 }
 
 // unproven reports whether a version's probation was cut short, and too few calls have run since to have completed it.
+// Rules that failed theirs on unclear failures are unproven too, until they pass one or an operator accepts them.
 func (c *Catalog) unproven(v *Version) bool {
-	first := c.firstToRun(v)
-	if !release.ProbationOutlastsUpgrades.At(c.Level) || v.Probation.Verdict != protocol.ProbationCutShort || first.Probation.Verdict != protocol.ProbationCutShort {
+	if !release.ProbationOutlastsUpgrades.At(c.Level) {
+		return false
+	}
+	first, cutShort := c.firstToRun(v), v.Probation.Verdict == protocol.ProbationCutShort
+	if v.Probation.Verdict == protocol.ProbationFailed || cutShort && first.Probation.Verdict == protocol.ProbationFailed {
+		_, obstacle := c.before(v) // with which they stayed for want of a way back
+		return obstacle == nil && c.provenRepeat(v) == nil
+	}
+	if !cutShort || first.Probation.Verdict != protocol.ProbationCutShort {
 		return false
 	}
 	var calls uint64
@@ -73,7 +80,7 @@ func (c *Catalog) provenReferee() *Version {
 	if len(referees) == 0 {
 		return nil
 	}
-	if oldest := referees[len(referees)-1]; !c.unproven(oldest) && oldest.Probation.Verdict != protocol.ProbationFailed {
+	if oldest := referees[len(referees)-1]; !c.unproven(oldest) && (oldest.Probation.Verdict != protocol.ProbationFailed || c.provenRepeat(oldest) != nil) {
 		return oldest
 	}
 	return nil

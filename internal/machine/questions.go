@@ -9,9 +9,9 @@ import (
 
 // A call that the proven rules fail too is a question for the shadow. It waits behind the deferred commands, and has one of three answers:
 //
-//   - They do not fail it on their own rows. So the new rules have spoilt a row, and the failure counts.
-//   - They do, and the shadow is whole. So the call would have failed with no upgrade, and is excused.
-//   - They do, but the shadow is partial, or lacks a row that the call met. Then nothing can tell an old flaw from a spoilt row.
+//   - They accept or decline it on their own rows. So the new rules have spoilt a row, and the failure counts.
+//   - They fail it, and the shadow is whole. So the call would have failed with no upgrade, and is excused.
+//   - They fail it in a partial shadow, or never reach its rows, or lack one that it met. Then nothing can tell an old flaw from a spoilt row.
 //     The failure counts, but as an unclear one. Those alone fail a probation without a rollback: any caller could have caused them, so the operator decides.
 
 // A finding is a question whose failure counts.
@@ -33,10 +33,11 @@ func (s *understudy) answer(c cue, o *order) error {
 		return err
 	}
 	s.burned += max(s.tx.fuel+s.spent, leastShadowFuel)
-	if s.questions--; outcome != Failed {
-		s.findings = append(s.findings, finding{c.method, c.by})
-	} else if s.partial || s.lackedARow(c.rows) {
+	switch s.questions--; {
+	case outcome == Refused, s.lackedARow(c.rows), outcome == Failed && s.partial:
 		s.leaveUnclear(c)
+	case outcome != Failed:
+		s.findings = append(s.findings, finding{c.method, c.by})
 	}
 	return nil
 }
@@ -68,7 +69,7 @@ func (s *understudy) rowsMet() []byte {
 }
 
 // lackedARow reports whether the latest run touched a key with one of those rows, and only later rules have made it.
-// To fail without that row says nothing.
+// What the proven rules do without that row says nothing.
 func (s *understudy) lackedARow(met []byte) bool {
 	var shaded entry.Entry
 	lacks := func(table uint8) bool {

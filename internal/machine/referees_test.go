@@ -71,16 +71,15 @@ func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
 		plan, parts int
 		stays       bool
 	}{
-		"bad input":                             {"d choose", 1, 0, true},
-		"an old flaw in an old row":             {"choose d", 2, 1, true},
-		"an old flaw in a new row":              {"d choose", 2, 1, true},
-		"an old flaw, after a new price":        {"choose d rent", 2, 1, true},
-		"an old flaw, after two upgrades":       {"d choose rent x rent", 2, 1, true},
-		"a spoilt record":                       {"u choose", 1, 1, false},
-		"a spoilt record that was sound":        {"choose u choose rent", 1, 1, false},
-		"a record that only the new rules make": {"w choose", 3, 1, false},
-		"a record that was made blank":          {"z choose", 0, 2, false},
-		"a spoilt record, and then a price":     {"u choose d rent", 1, 1, false},
+		"bad input":                         {"d choose", 1, 0, true},
+		"an old flaw in an old row":         {"choose d", 2, 1, true},
+		"an old flaw in a new row":          {"d choose", 2, 1, true},
+		"an old flaw, after a new price":    {"choose d rent", 2, 1, true},
+		"an old flaw, after two upgrades":   {"d choose rent x rent", 2, 1, true},
+		"a spoilt record":                   {"u choose", 1, 1, false},
+		"a spoilt record that was sound":    {"choose u choose rent", 1, 1, false},
+		"a record that was made blank":      {"z choose", 0, 2, false},
+		"a spoilt record, and then a price": {"u choose d rent", 1, 1, false},
 	} {
 		m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: wasm}, Options{})
 		for step := range strings.FieldsSeq(c.steps) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -279,16 +280,65 @@ func TestAnOldFlawIsExcusedAfterTheRepairOfAJob(t *testing.T) {
 	}
 }
 
-// The proven rules fail that call with the row, and also without it.
+// Without the row, the proven rules accept a charge in one part, and fail one in two.
 func TestAnOldFlawOnARowThatOnlyTheNewRulesMakeRollsNothingBack(t *testing.T) {
-	p := startPlans(t)
-	p.upgrade("w")
-	p.choose("a", 3)
-	for range 101 {
-		receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": 2}`))
+	for _, parts := range []int{1, 2} {
+		p := startPlans(t)
+		p.upgrade("w")
+		p.choose("a", 3)
+		for range 101 {
+			receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": %d}`, parts))
+		}
+		if p.Catalog().Active().Number != 2 || p.verdict(2) != protocol.ProbationFailed {
+			t.Errorf("in %d parts, version 2 has %s, and version %d is active", parts, p.verdict(2), p.Catalog().Active().Number)
+		}
 	}
-	if p.Catalog().Active().Number != 2 || p.verdict(2) != protocol.ProbationFailed {
-		t.Errorf("version 2 has %s, and version %d is active", p.verdict(2), p.Catalog().Active().Number)
+}
+
+func TestAVersionThatFailedAndStayedIsNoMeasureOfTheNext(t *testing.T) {
+	for steps, want := range map[string]string{
+		"d old":     ", failed, failed",
+		"w a":       ", failed, failed",
+		"w d old":   ", failed, cut short, failed",
+		"u spoil":   ", failed, failed, running",
+		"yes d old": ", overruled, running",
+	} {
+		p := startPlans(t)
+		p.choose("old", 2)
+		p.upgrade("w")
+		p.choose("a", 3)
+		p.outlasts("a")
+		for step := range strings.FieldsSeq(steps) {
+			switch {
+			case len(step) == 1 && step != "a":
+				p.upgrade(step)
+			case step == "yes":
+				apply(t, p.Machine, Command{Kind: Resume})
+			case step == "spoil":
+				p.choose(step, 1)
+				fallthrough
+			default:
+				p.outlasts(step)
+			}
+		}
+		var verdicts []string
+		for _, v := range p.Catalog().Versions {
+			verdicts = append(verdicts, string(v.Probation.Verdict))
+		}
+		if got := strings.Join(verdicts, ", "); got != want {
+			t.Errorf("after %s: got %s, want %s", steps, got, want)
+		}
+	}
+}
+
+func TestARepairWithProvenRulesThatFailedAndStayedStillRefereesTheNext(t *testing.T) {
+	p := startPlans(t)
+	p.choose("a", 2)
+	p.promote()
+	p.upgrade("_", "repair")
+	p.outlasts("a")
+	if p.upgrade("d"); p.verdict(2) != protocol.ProbationFailed || !p.outlasts("a") {
+		t.Errorf("the repair has %s, and the next version %s", p.verdict(2), p.verdict(3))
 	}
 }
 

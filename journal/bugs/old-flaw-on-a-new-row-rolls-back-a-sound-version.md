@@ -7,7 +7,8 @@
 **Cause.** [The shadow](../a-shadow-for-probation.md) lacks such a row, so its failure there was taken to say nothing, and the call counted in full. That catches rules which open accounts that they cannot charge.
 
 **Fix.** Such a failure is unclear: it fails the probation with an alarm, and by itself rolls nothing back. The two cases differ only in what the panics print, which is not replicated.
+At first that held only if the old rules also panic without the row. Another independent test showed the rollback again with rules that decline an unknown account, so now it holds whatever they do.
 
 **Test.** `TestAnOldFlawOnARowThatOnlyTheNewRulesMakeRollsNothingBack`.
 
-**Cost.** Rules that open such accounts now wait for an operator, if the old rules panic on a missing account. If those decline it, as most do, the rollback still comes.
+**Cost.** Rules that open such accounts, in a way that the old rules lack, now wait for an operator.
