@@ -136,8 +136,12 @@ func jsonArguments(given string) (json.RawMessage, error) {
 	if err := cmp.Or(text.Check(arguments), text.CheckPairs(encoding, arguments)); err != nil {
 		return nil, fmt.Errorf("the text of the arguments %w", err)
 	}
-	if err := cmp.Or(text.Syntax(arguments), json.Unmarshal(arguments, new(map[string]json.RawMessage))); err != nil {
+	var fields map[string]json.RawMessage
+	if err := cmp.Or(text.Syntax(arguments), json.Unmarshal(arguments, &fields)); err != nil {
 		return nil, fmt.Errorf(`the arguments are not a JSON object (%w): quote them for the shell, as in '{"name": "value"}'`, err)
+	}
+	if fields == nil {
+		return nil, errors.New("the arguments are null, as when a script has not found them: give a JSON object, which may be {}")
 	}
 	return arguments, nil
 }
