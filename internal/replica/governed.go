@@ -90,7 +90,7 @@ func (r *voting) govern() {
 		if r.roster.Present(voter) {
 			c.Voters = append(c.Voters, govern.Voter{
 				Vitals: p.Report.Vitals, Number: voter, Site: r.contacts.Voter(voter).Site, RoundTrips: p.Report.RoundTrips,
-				HasOldLog: p.Report.Last+1 >= r.raft.Cached(),
+				HasOldLog: r.raft.NeedsNoRead(voter),
 			})
 		}
 	}

@@ -15,4 +15,7 @@ Reads of over 200 ms each, and two seconds in all, count as a hung one does, for
 
 **Tests.** `TestALeaderWhoseReadsHangHandsOverThoughNobodyServes` and `TestALeaderWhoseReadsAreSlowHandsOver` fail without the fix.
 
+**A mistake.** At first the heir was judged by the length of its log. The same tester returned an old leader whose end had never committed, and it was picked every second, in vain.
+Only what a voter has acknowledged to this leader now counts (`TestALeaderWhoseReadsHangPassesOverAVoterWithAStaleEnd`).
+
 **What is left.** A disk that reads just over 5 MB a second passes, though the log may grow faster. A lower threshold would blame sound disks on busy machines.

@@ -57,6 +57,29 @@ func TestALeaderWhoseReadsHangHandsOverThoughNobodyServes(t *testing.T) {
 	})
 }
 
+// The log of r1 is the longest, but ends in batches that only the disk of r2 could replace.
+func TestALeaderWhoseReadsHangPassesOverAVoterWithAStaleEnd(t *testing.T) {
+	withLogsOnDisk(t, func(s *story) {
+		s.do("part r1")
+		for range 30 {
+			s.do("send via r1")
+			s.do("wait 5ms")
+		}
+		s.do("stop r1")
+		s.do("heal")
+		s.do("pay 2")
+		s.do("stop r2 r3")
+		s.machines[2].readsHang = true
+		s.do("start r1 r2")
+		s.do("wait 1s")
+		s.do("start r3")
+		if s.do("wait 500ms"); s.lastLeader != 2 || s.machines[1].disk.last() < s.machines[2].disk.last() {
+			t.Fatalf("r%d leads, and r1 has %d batches", s.lastLeader, s.machines[1].disk.last())
+		}
+		s.do(`until r1 r3 say within 10s "serving"`)
+	})
+}
+
 func TestALeaderWhoseReadsAreSlowHandsOver(t *testing.T) {
 	withLogsOnDisk(t, func(s *story) {
 		s.do("pay 10")

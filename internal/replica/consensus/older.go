@@ -111,6 +111,9 @@ func (n *Node) Fetched(lo uint64, entries []*raftpb.Entry) {
 // Fetched takes what Config.Fetch was asked for, or no entries if they have been trimmed.
 func (f *Follower) Fetched(lo uint64, entries []*raftpb.Entry) { f.log.fetched(lo, entries) }
 
+// NeedsNoRead reports whether a voter has acknowledged to this leader all of the log that is only on the disk.
+func (n *Node) NeedsNoRead(voter int) bool { return n.Leads() && n.acknowledged(voter)+1 >= n.Cached() }
+
 // Cached returns the index from which the log is in memory.
 func (n *Node) Cached() uint64 { return n.log.tailStart() }
 
