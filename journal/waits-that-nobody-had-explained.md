@@ -6,7 +6,30 @@ Each was tried again for release 1.4.0, on three cores of a shared machine. Sepa
 
 One cause was found and fixed: [it compiled at a low priority](bugs/start-compiles-at-a-low-priority.md). That applies only to a replica with one core.
 The audit's `snatch`, which had failed with seed 14006, then ran to its end with that seed and twelve replicas on the three cores, and printed no failure. Our time limit ended that run in `canopy`, before its history was checked.
-The learner whose fetches were reset, and the observer that took 82 s, were not run again.
+
+### The fetches that were reset: the audit's gate
+
+Seed 4101 failed again, beside a second audit on the three cores. A restarted voter's fetches and links were reset for 45 s, a second or two after each attempt began.
+The audit's gate reads `/proc/net/tcp` for each connection, under one lock, and closes any that has waited a second. One reading took 0.1 s of a processor, and 0.67 s in all. The voter redialled six peers several times a second.
+
+| With equally starved cores | Result |
+|---|---|
+| The gate as it is | 88 connections were logged as reset |
+| One reading for all who wait, and no limit | 2 were. But handshakes timed out instead, and two voters were still late. We guess that the gate's search of each process's files was then the queue, and did not keep that change |
+| No gate: seven real voters beside 22 busy loops, with few calls | Two restarts, an empty disk and two learners served in 14 to 21 s, mostly spent on loading. No fetch failed, and no attempt to connect |
+
+So the resets are the gate's, and not a replica's.
+
+### The observer that took 82 s: not traced, since its logs are gone
+
+We ran the audit's `batch` and `kafka` again, with each replica getting about a seventh of a core. After one power cut, the observers served in 44 to 66 s:
+
+- Loading took 12 to 18 s.
+- They then had no parent until the voters served, at 44 s. Each found one within two seconds of that.
+- Those that were behind in a rewrite by the audit's slow rules copied a snapshot or two, in up to 22 s.
+
+None stood idle while it had a parent or a state to load. So want of processor time can explain 82 s, but we cannot show that it did.
+That run missed three of the audit's limits. A voter and two observers were still replaying that rewrite after 90 s, an upgrade timed out, and the exporter was still replaying the archive when Kafka was read. No answer was wrong, among 423,657 commands.
 
 ## Clients that waited 20 and 57 s
 
@@ -22,6 +45,18 @@ We gave three voters, which can answer about 52,000 a second, a surge of five se
 
 The first row has the ratios of the 57 s: the backlog stays, and all clients share it. That is a want of capacity.
 The few clients that waited 20 s did not come back in either release. Reading the client's line, window, search and watch found no wait without an end. The first guess, the network of one machine of the load, is still only a guess.
+
+The only waits of 20 s in the client are those for a handshake, its own and gRPC's. To see whether a call can sit one out, we harmed the packets of 30 Go clients out of 60, each with 20 calls a second to three real voters. No call failed.
+
+| Their network | Their longest wait | The others' | Their last wait of over 2 s ended, after the fault |
+|---|--:|--:|--:|
+| Loses 10% for 20 s | 0.4 s | 0.1 s | None |
+| Loses 30% for 20 s | 2.2 s | 0.1 s | Before its end |
+| Loses 60% for 20 s | 20.3 s | 0.1 s | 0.9 s |
+| Is cut for 3, 8 or 16 s | 3.8, 9.0 and 16.8 s | 0.1 s | 1.0 s at most |
+| Passes only the packets that open connections, for 3 or 8 s | 3.2 and 8.7 s | 0.1 s | 0.7 s at most |
+
+So the client added at most a second to any fault, and no timeout or backoff showed. Heavy loss at one machine does give the picture that was seen, but nothing shows that it was the cause. That rate, on separate machines, was not tried.
 
 ## Nobody answered for 9 s after two newcomers served
 
