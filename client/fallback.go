@@ -57,6 +57,8 @@ func (u *upgrade) follows(ctx context.Context, version uint32, needs needs) erro
 	return needs.judge(d, fmt.Sprint("those of version ", version))
 }
 
+var unproven = []protocol.Verdict{protocol.ProbationRunning, protocol.ProbationCutShort, protocol.ProbationFailed}
+
 // checkUnproven looks behind each version that has yet to pass its probation, since that begins again if the version returns.
 func (u *upgrade) checkUnproven(ctx context.Context, active uint32, needs needs) error {
 	if u.options.terms().Window == 0 {
@@ -64,7 +66,7 @@ func (u *upgrade) checkUnproven(ctx context.Context, active uint32, needs needs)
 	}
 	versions, err := u.client.versions(ctx)
 	for n := active; err == nil && 0 < n && int(n) <= len(versions); {
-		if verdict := protocol.Verdict(versions[n-1].Probation.GetVerdict()); verdict != protocol.ProbationRunning && verdict != protocol.ProbationCutShort {
+		if !slices.Contains(unproven, protocol.Verdict(versions[n-1].Probation.GetVerdict())) {
 			break
 		}
 		for versions[n-1].Restores != 0 {
@@ -78,8 +80,11 @@ func (u *upgrade) checkUnproven(ctx context.Context, active uint32, needs needs)
 		}
 	}
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == CodeUnsafeFallback {
-		refusal.Message = fmt.Sprintf("these rules have timers that must go on after a rollback, and version %d is still on probation, so earlier rules that lack them could return. "+
-			"Wait until it has passed, as `rulebook status` shows", active)
+		state, advice := "is still on probation", "Wait until it has passed, as `rulebook status` shows"
+		if protocol.Verdict(versions[active-1].Probation.GetVerdict()) == protocol.ProbationFailed {
+			state, advice = "has failed its probation", "Correct it first, or accept it with `rulebook migration resume`"
+		}
+		refusal.Message = fmt.Sprintf("these rules have timers that must go on after a rollback, and version %d %s, so earlier rules that lack them could return. %s", active, state, advice)
 	}
 	return err
 }
