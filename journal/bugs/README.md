@@ -253,6 +253,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`rulebook kafka` took a failure of the store for another cluster's archive](kafka-takes-a-store-error-for-another-cluster.md)
 - [The Kafka exporter took a loss of both topics for a first run](kafka-takes-a-whole-loss-for-a-first-run.md)
 - [After four clocks had jumped ahead, `archive --keep` removed what it must keep](keep-follows-wrong-clocks.md)
+- [In a sheet with no fields, a key spelt `key` hid the rows above it](key-spelt-key-hides-the-rows-above-it.md)
 - [A keyed call that waited in a frozen replica's socket ran a second time](keyed-call-runs-twice-after-a-freeze.md)
 - [Keys were counted as records](keys-are-counted-as-records.md)
 - [A key that is no present voter's could halt or lead a replica that did not serve](keys-that-no-list-ends.md)
@@ -334,6 +335,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Nobody was paged for a dead archive beside a live one, or for one with no snapshot](no-page-for-a-hidden-or-useless-archive.md)
 - [Two archives that were not being written paged nobody](no-page-for-an-archive-that-is-not-written.md)
 - [A version that made a method read-only was not rolled back](no-rollback-after-a-method-turns-read-only.md)
+- [`job NAME null` ran the job on every row, with zero arguments](null-arguments-run-a-job-with-zeros.md)
 - [Addresses of observers could make every greeting too large](observer-addresses-break-every-handshake.md)
 - [An observer said that it was ready while a majority's disks hung](observer-is-ready-while-a-majority-of-disks-hang.md)
 - [An observer whose disk hung filled its memory without bound](observer-with-a-hung-disk.md)
@@ -624,6 +626,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A rotation that could not reach the cluster gave a removed voter a new key](unreached-rotation-renews-a-removed-voter.md)
 - [A segment that gave an I/O error stopped all later snapshots](unreadable-segment-stops-snapshots.md)
 - [`unsafe_fallback` passed a new build of the unsafe rules, and trusted a stale layout](unsafe-fallback-misses-a-new-build.md)
+- [`unsafe_fallback` trusted a version that had failed its probation and stayed](unsafe-fallback-trusts-a-failed-version.md)
 - [A restore to an index gave a state that the cluster never had](until-index-is-never-checked.md)
 - [`upgrade` said that the rules were not changed, and then a stray copy changed them](upgrade-forgets-a-stray-copy.md)
 - [An upgrade put off every expiry by a year](upgrade-from-130s-v6-voids-every-notice.md)
@@ -637,6 +640,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a `resolve`, `verify` stopped, and listed nothing that could be restored](verify-gives-up-after-a-resolve.md)
 - [`verify` left out a range that could be restored](verify-omits-a-restorable-range.md)
 - [`verify` passed a snapshot that was not of its log](verify-passes-a-foreign-snapshot.md)
+- [After a probation had failed on unclear failures, one caller rolled back the next version](version-after-an-unclear-probation-has-no-shadow.md)
 - [A caller's requests for vitals took memory far beyond the budget](vitals-escape-the-budget.md)
 - [Compaction could keep a void cursor in place of a topic's first](void-cursor-replaces-the-first.md)
 - [Losing most volumes during `bootstrap` cost the cluster its credentials](volumes-lost-during-bootstrap.md)
