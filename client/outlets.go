@@ -39,6 +39,7 @@ func (c *Client) NoteTopic(ctx context.Context, topic, note string) error {
 }
 
 // FindTopic is linearizable. It gives another name's note if these credentials have made none.
+// If they have, and another name has made one since, the latest follows theirs on a line of its own.
 func (c *Client) FindTopic(ctx context.Context, topic string) (note string, found bool, err error) {
 	reply, err := c.outlet(ctx, api.OutletKind_OUTLET_KIND_TOPIC, topic, nil)
 	return reply.GetNote(), reply.GetFound(), err

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/rulebook/api/protocol"
@@ -31,6 +33,19 @@ type note struct {
 	Split  int64  `json:"split_from,omitempty"`
 	Lifts  []lift `json:"lifts,omitempty"`
 	Spread int    `json:"spread"`
+}
+
+// parseNote takes what FindTopic gave. A note that cannot be read still shows that there was a topic, and its lines stay whole.
+// Another name may export to a topic of the same name elsewhere, so its later note can only add lifts to this name's.
+func parseNote(text string) (own note) {
+	var later note
+	first, second, _ := strings.Cut(text, "\n")
+	json.Unmarshal([]byte(first), &own)
+	json.Unmarshal([]byte(second), &later)
+	if n := len(own.Lifts); len(later.Lifts) > n && slices.Equal(later.Lifts[:n], own.Lifts) {
+		own.Lifts = later.Lifts
+	}
+	return own
 }
 
 func (e *Exporter) noteOf(c cursor) string {
@@ -138,8 +153,7 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 	defer cancel()
 	switch text, found, err := a.Notes.FindTopic(ctx, a.Topic); {
 	case found:
-		t.note = new(note)
-		json.Unmarshal([]byte(text), t.note) // One that cannot be read still shows that there was a topic.
+		t.note = new(parseNote(text))
 	case err == nil:
 	case a.Reset: // An operator may have to export from a cluster that has no majority.
 		a.warnOnce(noWordOnTopic + ". If the brokers have lost it, have its consumers go by id until they have caught up, since order may go down")
@@ -217,8 +231,7 @@ func (a *attempt) learnSplit(ctx context.Context) {
 	defer cancel()
 	switch text, found, err := a.Notes.FindTopic(ctx, a.Topic); {
 	case found:
-		var earlier note
-		json.Unmarshal([]byte(text), &earlier) // Without one that can be read, lines stay whole.
+		earlier := parseNote(text)
 		if a.at.Split = earlier.Split; len(earlier.Lifts) > len(a.at.Lifts) {
 			a.at.Lifts = earlier.Lifts
 		}

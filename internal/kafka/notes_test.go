@@ -96,6 +96,18 @@ func TestOrderRisesThoughBothTopicsAreLostWhileTimeLags(t *testing.T) {
 	}
 }
 
+func TestAStandbyTakesALiftThatAnotherNameHasNoted(t *testing.T) {
+	b, standby, active := newRig(t), notebook{}, notebook{}
+	later := b.lagging(standby)
+	must(t, b.runThrough(1, later, resetTo(0), active.use))
+	before := header(b.records(2)[1], "order")
+	b.loseBothTopics()
+	must(t, b.runThrough(2, later, notebook{"charges": standby["charges"] + "\n" + active["charges"]}.use))
+	if records := b.records(2); header(records[0], "order") != before || header(records[1], "order") <= before {
+		t.Errorf("after %s came %s and %s", before, header(records[0], "order"), header(records[1], "order"))
+	}
+}
+
 // forgetful takes no note at first.
 type forgetful struct {
 	notebook

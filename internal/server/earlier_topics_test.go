@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -36,5 +37,18 @@ func TestAClusterThatBeganWithNotesHasNoEarlierTopics(t *testing.T) {
 	operator := clientAs(t, servertest.Start(t, true, "a"), "operator")
 	if note, found, err := operator.FindTopic(t.Context(), protocol.EarlierTopics); note != "0" || !found {
 		t.Errorf("the note is %q: %v", note, err)
+	}
+}
+
+func TestANameHearsOfAnothersLaterNote(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, true, "a")
+	c.Admit(t, "standby", cluster.Grant{Reads: []cluster.Topic{cluster.Feed}})
+	must(t, clientAs(t, c, "standby").NoteTopic(t.Context(), "charges", "earlier"))
+	must(t, clientAs(t, c, "operator").NoteTopic(t.Context(), "charges", "later"))
+	for name, want := range map[string]string{"standby": "earlier\nlater", "operator": "later"} {
+		if note, _, err := clientAs(t, c, name).FindTopic(t.Context(), "charges"); note != want {
+			t.Errorf("%s finds %q: %v", name, note, err)
+		}
 	}
 }

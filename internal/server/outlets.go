@@ -79,11 +79,17 @@ func (s *service) findOutlet(ctx context.Context, o machine.Outlet) (*api.Outlet
 		}
 		return &api.OutletReply{Found: release.Outlets.At(catalog.Level), Note: strconv.FormatInt(now, 10)}, nil
 	}
-	reply := new(api.OutletReply)
-	for _, held := range catalog.Outlets(o.Kind, o.Place) {
-		if reply.Found, reply.Note = true, held.Note; held.By == o.By {
-			break
-		}
+	held := catalog.Outlets(o.Kind, o.Place)
+	if len(held) == 0 {
+		return new(api.OutletReply), nil
 	}
-	return reply, nil
+	latest := held[len(held)-1]
+	own := slices.IndexFunc(held, func(other machine.Outlet) bool { return other.By == o.By })
+	switch {
+	case own < 0:
+		return &api.OutletReply{Found: true, Note: latest.Note}, nil
+	case o.Kind == machine.Topic && latest.By != o.By:
+		return &api.OutletReply{Found: true, Note: held[own].Note + "\n" + latest.Note}, nil
+	}
+	return &api.OutletReply{Found: true, Note: held[own].Note}, nil
 }
