@@ -12,7 +12,7 @@ import (
 //   - They accept or decline it on their own rows. So the new rules have spoilt a row, and the failure counts.
 //   - They fail it, and the shadow is whole. So the call would have failed with no upgrade, and is excused.
 //   - They fail it in a partial shadow, or never reach its rows, or lack one that it met. Then nothing can tell an old flaw from a spoilt row.
-//     The failure counts, but as an unclear one. Those alone fail a probation without a rollback: any caller could have caused them, so the operator decides.
+//     The failure counts, but as an unclear one. If most are, a probation fails without a rollback: any caller could have caused them, so the operator decides.
 
 // A finding is a question whose failure counts.
 type finding struct{ method, by []byte }

@@ -246,20 +246,30 @@ func TestAnOldFlawIsExcusedThoughTheShadowIsFull(t *testing.T) {
 	}
 }
 
+// The version is rolled back only if the shadow can blame it for most of the failures.
 func TestAFullShadowPassesNoSpoiltRow(t *testing.T) {
-	for _, early := range []bool{true, false} {
+	for blamed, stays := range map[int]bool{1: true, 51: false} {
 		p := startPlans(t)
-		if p.upgrade("u"); early {
-			p.choose("a", 1)
-		}
+		p.upgrade("u")
+		p.choose("a", 1)
 		p.fill()
 		late := fmt.Sprintf("%0200s", "late")
-		if p.choose(late, 1); early {
+		p.choose(late, 1)
+		for range blamed {
 			receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": 1}`))
 		}
-		if stays := p.outlasts(late); stays == early || p.verdict(2) != protocol.ProbationFailed {
-			t.Errorf("with a spoilt row in the shadow: %v, the version has %s, and stays: %v", early, p.verdict(2), stays)
+		if p.outlasts(late) != stays || p.verdict(2) != protocol.ProbationFailed {
+			t.Errorf("with %d failures on a row in the shadow, the version has %s, and version %d is active", blamed, p.verdict(2), p.Catalog().Active().Number)
 		}
+	}
+}
+
+func TestTheRulesThatARollbackBringsStandByAfterARepeat(t *testing.T) {
+	p := startPlans(t)
+	p.upgradeOn(protocol.Terms{}, "d")
+	p.upgrade("d")
+	if !slices.ContainsFunc(p.Catalog().Standbys(), func(v *Version) bool { return v.Number == 1 }) {
+		t.Error("version 1 need not be kept compiled")
 	}
 }
 

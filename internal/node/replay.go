@@ -229,7 +229,7 @@ func modulesInUse(c *machine.Catalog) []protocol.Hash {
 		modules = append(modules, c.Versions[c.Migration.Version-1].Module)
 	}
 	if c.Active().Probation.Verdict == protocol.ProbationRunning {
-		for _, v := range c.Referees() {
+		for _, v := range c.Standbys() {
 			modules = append(modules, v.Module)
 		}
 	}

@@ -13,6 +13,7 @@
 **Cost.** Rows that a job spoils no longer fail a probation. A rollback would neither have stopped that job nor mended them.
 
 **Beyond 32 MiB, and after the repair of a pass,** the same still happened. To excuse what the shadow lacks [was worse](sampled-shadow-gives-wrong-verdicts.md).
-Such a failure is now *unclear*. It counts, but if all of a probation's failures are unclear, the version stays active, with an alarm, and a pass that it repaired is paused. The try on blank rows is gone.
-So one caller can raise that alarm, and rules that spoil only rows which the shadow lacks wait for an operator.
+Such a failure is now *unclear*. It counts, but if most of a probation's failures are unclear, the version stays active, with an alarm, and a pass that it repaired is paused. The try on blank rows is gone.
+At first all of them had to be, and an independent test, by a model, rolled back a version that had one failure of its own.
+So one caller can raise that alarm, or roll back a version that has itself caused half of the failures. Rules that spoil mostly rows which the shadow lacks wait for an operator.
 The tests are `TestAnOldFlawIsExcusedThoughTheShadowIsFull`, `TestAnOldFlawIsExcusedAfterTheRepairOfAJob`, `TestAFullShadowPassesNoSpoiltRow` and `unclear-failures.txtar`.

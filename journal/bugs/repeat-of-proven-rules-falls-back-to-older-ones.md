@@ -8,4 +8,6 @@
 
 **Fix.** From level 5, rules that repeat a proven version have that one for their referee. A repeat of unproven rules is judged as before.
 
-**Test.** Two cases of `TestAProbationBlamesTheVersionThatBroughtAFlaw`.
+Replicas kept only the referees compiled, so a rollback after such a repeat then held up calls for 0.5 s, as another independent test found. They now keep the previous rules too.
+
+**Tests.** Two cases of `TestAProbationBlamesTheVersionThatBroughtAFlaw`, and `TestTheRulesThatARollbackBringsStandByAfterARepeat`.

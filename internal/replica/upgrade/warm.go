@@ -16,7 +16,7 @@ const usualMemory = 32 << 30
 
 // warmFallback compiles the rules that a rollback would bring back, and any others that a probation asks.
 func (c *Compiler) warmFallback() {
-	for _, v := range c.Applier.Head().Catalog.Referees() {
+	for _, v := range c.Applier.Head().Catalog.Standbys() {
 		c.warm(v, "cannot run the previous rules, and would halt at a rollback")
 	}
 }
