@@ -19,7 +19,7 @@ type finding struct{ method, by []byte }
 
 // ask queues a call that the referees have just failed.
 func (s *understudy) ask(o *order) {
-	s.owe(cue{s.upgrades.now(o.time), o.method, o.by, o.args, true, s.rowsMet()}, s.tx.fuel)
+	s.owe(cue{s.upgrades.now(o.time), o.method, o.by, o.args, true, s.rowsMet()}, s.cost())
 	s.questions++
 }
 
@@ -32,7 +32,7 @@ func (s *understudy) answer(c cue, o *order) error {
 	if err != nil {
 		return err
 	}
-	s.burned += max(s.tx.fuel+s.spent, leastShadowFuel)
+	s.burned += s.cost()
 	switch s.questions--; {
 	case outcome == Refused, s.lackedARow(c.rows), outcome == Failed && s.partial:
 		s.leaveUnclear(c)
@@ -47,21 +47,25 @@ func (s *understudy) leaveUnclear(c cue) {
 	s.unclear++
 }
 
-// rowsMet encodes each key of the latest run, with those of its rows in the state that the proven rules can read. Lists are left out.
+// rowsMet encodes each key of the latest run, with those of its settled rows that the proven rules can read. Lists are left out.
 func (s *understudy) rowsMet() []byte {
 	var e encoder
 	var stored entry.Entry
 	r := s.upgrades.registry
 	for i := range s.tx.touched {
-		key := s.tx.touched[i].key
-		if record, found, _ := s.recorder.Get(key); found && r.Decode(&stored, record) == nil {
+		t := &s.tx.touched[i]
+		record, found, _ := s.recorder.Get(t.key)
+		if t.changed {
+			record, found = t.settled, t.settled.Key != nil
+		}
+		if found && r.Decode(&stored, record) == nil {
 			var tables []uint8
 			for _, row := range stored.Rows {
 				if !r.Tables[row.Table].List && r.hasTable(s.of, row.Table) {
 					tables = append(tables, row.Table)
 				}
 			}
-			e.string(string(key))
+			e.string(string(t.key))
 			e.string(string(tables))
 		}
 	}

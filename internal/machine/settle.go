@@ -68,6 +68,7 @@ type settler struct {
 	log         entry.Log
 	failures    []failure
 	fuel, spent int64 // burned, and counted against catchUpFuel
+	forfeited   int64 // of those, by steps that failed
 }
 
 // A step is the entry as the step in hand sees it. It works on a copy, so one that fails leaves no trace.
@@ -90,7 +91,7 @@ type settlement struct {
 // begin begins a command, and forgets the rows that the last one wrote.
 func (s *settler) begin(u *upgrades) {
 	s.step.upgrades, s.step.entries, s.step.held = u, &s.step, &s.held
-	s.held, s.log, s.failures, s.fuel, s.spent = s.held[:0], s.log[:0], nil, 0, 0
+	s.held, s.log, s.failures, s.fuel, s.spent, s.forfeited = s.held[:0], s.log[:0], nil, 0, 0, 0
 }
 
 // settle sets e to a stored entry, after the running pass and the timers up to an instant. An error is the host's trouble.
@@ -193,6 +194,7 @@ func (s *settler) endStep(e *entry.Entry, result *sandbox.Result, ran entry.Step
 		ran.Events = s.step.events
 	} else {
 		ran.Reason = []byte(result.Reason)
+		s.forfeited += forfeit(result.Fuel, result.Reason)
 		name := ran.Name(s.step.upgrades.versions[ran.Version-1].Description)
 		s.failures = append(s.failures, failure{fmt.Sprintf("%s of %q", name, ran.Key), result.Reason, bytes.Clone(result.Printed)})
 	}

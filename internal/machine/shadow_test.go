@@ -183,6 +183,20 @@ func TestNoCallPaysForThousandsInALongProbation(t *testing.T) {
 	}
 }
 
+// A failed call forfeits all its fuel, but takes little time.
+func TestAShadowSoonPassesTheCallsThatOnlyTheProvenRulesFail(t *testing.T) {
+	p := startPlans(t)
+	p.choose("a", 2)
+	p.upgrade("m")
+	for range 2000 {
+		apply(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": 1}`))
+	}
+	receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a"}`))
+	if p.awaitAnswers(); p.Time() > second/2 {
+		t.Errorf("the answer took %v", time.Duration(p.Time()))
+	}
+}
+
 func TestAProbationAwaitsItsShadowsAnswers(t *testing.T) {
 	for variant, want := range map[string]protocol.Verdict{"d": protocol.ProbationPassed, "u": protocol.ProbationFailed} {
 		p := startPlans(t)

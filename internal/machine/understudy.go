@@ -5,6 +5,7 @@ import (
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/sandbox"
 )
 
 // A call that fails under every version may have met an old flaw, or a row that the new rules spoilt. To tell which, the proven
@@ -19,6 +20,7 @@ const (
 	mostDeferredFuel = 500_000_000          // from then on it catches up, and follows each command at once
 	mostShadowFuel   = 2 * mostDeferredFuel // that it burns when a pass begins
 	leastShadowFuel  = 4000                 // for a command or an entry
+	failedFuel       = 20_000               // for a call or a step that fails, and so forfeits far more than it has burned
 	sliceFuel        = 3_000_000            // that it may save up for catching up
 	nanosForAFuel    = 4                    // of logged time, so it takes about a quarter of one core
 )
@@ -189,13 +191,30 @@ func (s *understudy) follow(c cue) (err error) {
 		return err
 	}
 	s.tx.end(false)
-	s.burned += max(s.tx.fuel+s.spent, leastShadowFuel)
+	s.burned += s.cost()
 	if s.tx.retryable { // The proven rules did not get as far as the call did.
 		for i := range s.tx.touched {
 			s.lose(s.tx.touched[i].key)
 		}
 	}
 	return nil
+}
+
+// cost returns about what the latest run and its steps have really burned.
+func (s *understudy) cost() int64 {
+	fuel := s.tx.fuel + s.spent - s.forfeited
+	if s.tx.outcome == Failed {
+		fuel -= forfeit(s.tx.fuel, s.tx.reason)
+	}
+	return max(fuel, leastShadowFuel)
+}
+
+// forfeit returns the part of a failure's fuel that the shadow does not count as work.
+func forfeit(fuel int64, reason string) int64 {
+	if reason == sandbox.OutOfFuel {
+		return 0
+	}
+	return max(fuel-failedFuel, 0)
 }
 
 // shadowThroughPass takes the shadow through the job or the drop that has just begun, of which the workers have yet to hear.
@@ -229,7 +248,7 @@ func (s *understudy) preserve(stored table.Record, exists bool) error {
 	if exists && s.upgrades.awaitsPass(stored.Layout) {
 		s.begin(s.upgrades)
 		done, err := s.settle(&s.swept, &stored, instant{})
-		if s.burned += max(s.spent, leastShadowFuel); err != nil || done.stopped != nil {
+		if s.burned += max(s.spent-s.forfeited, leastShadowFuel); err != nil || done.stopped != nil {
 			s.forget(stored.Key, s.seed)
 			return err
 		}

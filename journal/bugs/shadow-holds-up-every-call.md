@@ -9,7 +9,9 @@
 **Fix.** The failed call is queued behind those writes, and judged when the shadow reaches it. The shadow earns its fuel from the logged time, at about a quarter of a core, and saves up at most 750 small calls' worth.
 In a long probation each call also pays for as much as it adds. A version passes only once every such call has been judged.
 
-**Tests.** `TestNoCallPaysForThousandsThatTheShadowHasDeferred`, `TestNoCallPaysForThousandsInALongProbation` and `TestAProbationAwaitsItsShadowsAnswers`.
+An independent test, by a model, then delayed a verdict by 40 s, with 9,000 calls that only the old rules fail. Each had been charged the million fuel that a failure forfeits. Now it counts 20,000, unless it ran out of fuel.
+
+**Tests.** `TestAShadowSoonPassesTheCallsThatOnlyTheProvenRulesFail`, `TestNoCallPaysForThousandsThatTheShadowHasDeferred`, `TestNoCallPaysForThousandsInALongProbation` and `TestAProbationAwaitsItsShadowsAnswers`.
 
 **Cost.** Rules that spoil rows run for longer, by about four times what the shadow has to do, and it works only as calls come. A shadow that overflows while it is behind begins afresh, and its open questions count as unclear.
 

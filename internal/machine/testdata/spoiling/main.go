@@ -18,7 +18,7 @@ type (
 var variant = "variant=_"
 
 // These are the variants.
-const dearer, unpriced, zeroing, wider = 'd', 'u', 'z', 'w'
+const dearer, unpriced, zeroing, wider, mended = 'd', 'u', 'z', 'w', 'm'
 
 func is(letter byte) bool { return variant[len(variant)-1] == letter }
 
@@ -74,6 +74,8 @@ func promote(e sdk.Entry, _ struct{}) {
 func init() {
 	if is(dearer) {
 		prices = []int64{11, 22}
+	} else if is(mended) {
+		prices = append(prices, 30)
 	}
 	sdk.Register(sdk.Rules[Account]{
 		Name: "plans", Layout: 1, Parts: []sdk.Part{sdk.Job(accounts, "promote", "", promote)},
