@@ -85,7 +85,7 @@ func TestAStuckRecordCanBeRemoved(t *testing.T) {
 	expect := func(method, key, reason string, stuck ...string) {
 		t.Helper()
 		r, g := receiptOf(t, m, call(t, m, method, `{"key": %q}`, key)), m.Catalog().Migration
-		if r.Reason != reason || int(g.Stuck) != len(stuck) || !slices.Equal(slices.Sorted(slices.Values(g.StuckKeys)), stuck) || g.Swept() && g.Left != g.Stuck {
+		if r.Reason != reason || int(g.Stuck) != len(stuck) || !slices.Equal(slices.Sorted(slices.Values(g.StuckKeys)), stuck) || g.Swept() != (len(stuck) > 0) {
 			t.Fatalf("%s %s got %q, and left %+v; want %q and %q", method, key, r.Reason, g, reason, stuck)
 		}
 	}

@@ -3,6 +3,7 @@ package server_test
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
@@ -27,7 +28,7 @@ func TestARaisedClusterMayHaveUnnotedTopicsUntilNow(t *testing.T) {
 		t.Error("a reader has replaced the cluster's own note")
 	}
 	first, _ := ask()
-	if second, _ := ask(); first == 0 || second <= first {
+	if second, _ := ask(); time.Since(time.Unix(0, first)).Abs() > time.Hour || second <= first {
 		t.Errorf("the note was %d, and then %d", first, second)
 	}
 }

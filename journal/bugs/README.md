@@ -247,6 +247,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A write of over 900,000 bytes reached Kafka shortened](kafka-shortens-a-large-write.md)
 - [An exporter that was behind at a restore skipped confirmed writes](kafka-skips-its-backlog-after-a-restore.md)
 - [A lost topic that was never noted came again in another form, and steps were booked twice](kafka-splits-a-topic-that-was-never-noted.md)
+- [A standby exporter missed a lift that another name had noted](kafka-standby-takes-its-own-stale-note.md)
 - [The steps for Kafka after a salvage lost writes that were kept](kafka-steps-after-a-salvage-lose-kept-writes.md)
 - [One declined call stopped `rulebook kafka` for good](kafka-stopped-for-good-by-one-call.md)
 - [The exporter stopped if the log that could confirm an archive had been trimmed](kafka-stops-once-the-confirming-log-is-trimmed.md)
