@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -220,6 +221,29 @@ func (a *attempt) checkStillNew(ctx context.Context) error {
 		return nil
 	}
 	return a.lookAgain()
+}
+
+// followSplit has an exporter of whole lines take the form of the topic's first cursor, and begin again if that splits them.
+// The brokers have then lost both topics, and another exporter has begun them anew. It splits only what was logged after the loss.
+func (a *attempt) followSplit(ctx context.Context) error {
+	if a.at.Split != 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	cursors, err := a.spans(ctx, a.cursorTopic())
+	if err != nil || cursors[0].empty() {
+		return err
+	}
+	switch other, err := a.readCursor(ctx, cursors[0].start); {
+	case err == nil && other.Split > 0:
+		a.at.Split = other.Split
+		return errBeginAgain
+	case err == errVoid || errors.Is(err, errNoCursor):
+		return nil
+	default:
+		return err
+	}
 }
 
 // splitUnknown is form.Split in a topic that began while the cluster could not say whether it was new. No line that could be split goes out meanwhile.

@@ -91,7 +91,11 @@ func (a *attempt) saveCursor(ctx context.Context) error {
 	}
 	a.at = a.at.savedAt(r.Offset)
 	a.own[string(r.Key)] = a.at
-	return a.followResets(ctx, r.Offset)
+	alone := r.Offset == a.seen
+	if err := a.followResets(ctx, r.Offset); err != nil || alone {
+		return err
+	}
+	return a.followSplit(ctx)
 }
 
 // savedAt returns the cursor from which to go on, after one that lies at an offset.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -63,6 +65,34 @@ func TestATopicThatWasNeverNotedKeepsItsFormWhenItIsLost(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The first exporter is held up while the brokers lose both topics, and a second begins them again at a voter.
+func TestARunningExporterTakesTheFormOfATopicThatWasBegunAgain(t *testing.T) {
+	b, notes := newRig(t), notebook{protocol.EarlierTopics: fmt.Sprint(began.UnixNano())}
+	steps := []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}
+	source := feedOf("h", []feed.Write{{Index: 1, Time: began, Steps: steps}, {Index: 2, Time: began.Add(time.Hour), Steps: steps}})
+	meanwhile := sync.OnceValue(func() error {
+		b.loseBothTopics()
+		return b.runThrough(1, source, notes.use)
+	})
+	must(t, b.runThrough(1, source, using(observed{notes})))
+	must(t, b.runThrough(2, source, using(observed{notes}), func(e *Exporter) {
+		read, failed := e.Source, false
+		e.Source = func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+			if meanwhile(); failed {
+				return read(ctx, q)
+			}
+			failed = true
+			return func(yield func(client.FeedPart, error) bool) {
+				yield(client.FeedPart{}, fromBrokers("the connection is lost"))
+			}
+		}
+	}))
+	must(t, meanwhile())
+	if n := b.length("charges"); header(b.records(n)[n-1], "id") != "h:2:2" {
+		t.Error("a line that the second exporter would split has gone whole")
 	}
 }
 

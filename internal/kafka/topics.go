@@ -44,6 +44,8 @@ func (a *attempt) prepare(ctx context.Context) error {
 			return err
 		}
 		a.prepared = true
+	} else if err := a.followSplit(ctx); err != nil {
+		return err
 	}
 	if a.at.Split == splitUnknown && a.Notes != nil {
 		a.learnSplit(ctx)

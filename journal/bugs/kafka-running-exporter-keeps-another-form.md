@@ -1,0 +1,13 @@
+# Two exporters sent a lost topic in different forms, and later jobs were booked twice
+
+**Found by** an independent test of [an unreleased fix](kafka-splits-a-topic-that-was-never-noted.md), by a model.
+
+**How it showed.** In a raised cluster, an exporter that read only an observer was paused while the brokers lost both topics. Another began them again at a voter, and split lines. The first returned, and went on with whole ones.
+
+**Cause.** A running exporter kept its own form, whatever the topic's cursors said.
+
+**Fix.** An exporter of whole lines looks at the topic's first cursor when it returns to the brokers, and whenever another's lies before its own. If that one splits lines, so does it.
+
+**Test.** `TestARunningExporterTakesTheFormOfATopicThatWasBegunAgain`.
+
+**Cost.** One more read at those times. If the exporter meets no failure on its return, it may send whole lines until its next cursor, a second later.
