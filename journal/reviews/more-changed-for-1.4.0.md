@@ -99,7 +99,19 @@ Four more independent reviews, by models, read the tests that changed after a3ce
 | `TestASecondBacklogIsChargedAfterALongOneOfTheSameTime` | Its second backlog lies in only one gap between live events | The other case is a known issue |
 | `failed-log-then-closed-connection.txt` | The replica now halts at its start, before it has a leader to lose | Narrower. `failed-save-then-closed-connection.txt` now has the leader first, and fails without the guard |
 
-## Not reviewed
+## The last changes
 
-- `dated.txtar` expected `too_late` for a new event in a fresh backlog, which is now charged. It checks that a true copy gets its first answer, and has `too_late` only for a session's request.
-- `s3.txtar` allows for the new fields of an archive's status.
+Four more independent reviews, by models, read the rest. They found `dated.txtar`, `s3.txtar`, `renew_test.go` and the change to the steps' model as strict as before, and so is CI with fewer racing scripts at once. These had got weaker:
+
+| Test | How | Now |
+|---|---|---|
+| `TestAStuckRecordCanBeRemoved` | One clause could no longer fail, once `Swept` was derived | Restored |
+| The test of the note for earlier topics | It no longer checked the note's time | Restored |
+| The two expected failures of one caller's rollback | Their assertions are the same, and pass. But the flaw is not excused: the probation fails, and the version stays | Renamed. The rest is a known issue |
+| `TestAProbationExcusesBadInputButNoSpoiltRecord` | Rules that open accounts which they cannot charge were rolled back. They now stay, with an alarm, since a sound version looks the same | Kept, under that known issue |
+| `TestOrderRisesThoughBothTopicsAreLostWhileTimeLags` | Below level 5 it accepts that the exporter stops | Kept: no safe order is known there |
+| Three scripts that begin a Kafka topic with no majority | They pass `--reset` | Kept: one checks the new refusal |
+| `TestAMissedRenewalHidesNoUseOfAnAccountThatV6NeverSawUsed` | It replaced a test in which the renewal ran late | Kept. That case was right on the real programs |
+| The storage's test of crashes | It passes in the error that it expects back | Kept |
+
+Three promises got weaker too, and the manual says so. Some deletes no longer get through an overdrawn quota. In a raised cluster, a new topic's backlog of steps is not split by key. And a probation leaves to the operator what its shadow cannot judge.
