@@ -251,7 +251,7 @@ func TestARaiseExcusesNoRowThatWasSpoiltBeforeIt(t *testing.T) {
 	}
 }
 
-func TestAnOldFlawIsExcusedThoughTheShadowIsFull(t *testing.T) {
+func TestAnOldFlawRollsNothingBackThoughTheShadowIsFull(t *testing.T) {
 	p := startPlans(t)
 	p.choose("a", 2)
 	p.upgrade("d")
@@ -287,7 +287,7 @@ func TestTheRulesThatARollbackBringsStandByAfterARepeat(t *testing.T) {
 	}
 }
 
-func TestAnOldFlawIsExcusedAfterTheRepairOfAJob(t *testing.T) {
+func TestAnOldFlawRollsNothingBackAfterTheRepairOfAJob(t *testing.T) {
 	p := startPlans(t)
 	p.choose("a", 2)
 	p.choose("b", 0)

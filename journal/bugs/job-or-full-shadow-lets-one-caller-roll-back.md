@@ -16,4 +16,4 @@
 Such a failure is now *unclear*. It counts, but if most of a probation's failures are unclear, the version stays active, with an alarm, and a pass that it repaired is paused. The try on blank rows is gone.
 At first all of them had to be, and an independent test, by a model, rolled back a version that had one failure of its own.
 So one caller can raise that alarm, or roll back a version that has itself caused half of the failures. Rules that spoil mostly rows which the shadow lacks wait for an operator.
-The tests are `TestAnOldFlawIsExcusedThoughTheShadowIsFull`, `TestAnOldFlawIsExcusedAfterTheRepairOfAJob`, `TestAFullShadowPassesNoSpoiltRow` and `unclear-failures.txtar`.
+The tests are `TestAnOldFlawRollsNothingBackThoughTheShadowIsFull`, `TestAnOldFlawRollsNothingBackAfterTheRepairOfAJob`, `TestAFullShadowPassesNoSpoiltRow` and `unclear-failures.txtar`.

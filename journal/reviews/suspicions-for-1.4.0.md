@@ -20,6 +20,10 @@ Independent tests, by models, ran the real programs. Their finds are in [the not
 | Changes of voters, up to nine | 49 episodes under cuts, pauses, old or empty disks and wrong clocks. 48 resends near their keys' expiry |
 | True power cuts | 68 after moves or rotations, 67 on full disks of 1.5 GB, 41 in `vouch` and 27 in `salvage` |
 | Archives in MinIO, exports and restores | 56 faults on two archivers, 100 exports against a model, and 28 restores, half of them from 1.3.0 |
+| The runbook at random, with five raises from mixed clusters | 198,686 answers through salvages, restores, overrides, moves and rotations. 174 commands of operators under 84 faults |
+| Clients and connectors, again | 440,000 calls under 83 faults, 678 files of calls under 740 signals, 44 losses at the brokers, and 144,000 Diameter requests. 109,600 calls of the SDK matched native Go |
+| The probation's shadow, after [its fork](../bugs/full-shadow-forks-the-replicas.md) was mended | 3.5 million commands on one to eight cores, with 57 faults, two runs beside 1.3.0. Only the cluster's own digests would have shown a fork |
+| Backlogs among live events | 116,000 events and 180,000 copies through real gateways, under 85 faults. Only beside 1.3.0's rules, and under unrelated names, were five charged twice |
 
 ## Tried, and no bug
 
@@ -33,16 +37,15 @@ Independent tests, by models, ran the real programs. Their finds are in [the not
 | Modules and jobs are kept for ever | Replays need them. One that has no room gets a retryable refusal, which ends once there is room (`TestModulesHaveRoomAgainOnceTheVotersDo`) |
 | A vain vouch, with old disks, excused voters, `resolve` or many eras | Four new stories pass, in the simulator only |
 | The archiver and `vouch` count a stale list of voters | The replicas count the log's, and real runs lost nothing |
+| `resolve` with revocations that are owed waits, or forgets a name | 16 runs after a real fork served, and refused the name. A fork in the catalog itself was not tried |
 
 ## Not tried, or not explained
 
-- **Lanterna, seen in the test kit only:** after a forced rollback to 1.3.0's v5, a missed renewal that runs late hides a top-up, so credit expired 350 days after it.
-- `unsafe_fallback` passes a build of 1.3.0's v5 that the cluster has never run. By reading, a stale `layout` in `fallback.json` turns that guard off.
-- Two numbers inside one Subscription-Id get 2001, and not a refusal. `provision` does not look for an IMSI's last holder.
-- A Kafka cursor that is lost before a reset may get no lift. A void first cursor shares its compaction key with the true one. A reader of the feed may be able to overwrite the note `*`. A real Kafka was never tried.
-- A stale archiver's name may count as a successor. An old archive that resumes as a name's ninth is ignored in silence. An exporter whose archive's folder hangs says nothing.
-- `resolve` with revocations that are owed may wait, or forget a name. A lagging voter may make `revoke` skip a signature.
-- A repair through a replica of 1.3.0 may shed old rows, if it skips its rehearsal.
-- `serve` dies of SIGHUP in silence, and ignores SIGTERM for up to 30 s while it waits for its port.
-- A real limit on memory. A vain vouch's notes in 1.3.0's snapshots.
-- The reading of the log on a lane, the sharing of the processor, the revocations that come first and the wider excusal were read by an independent tester, and had one short run under faults, but no test aimed at them.
+- A real Kafka, and a real limit on memory. A vain vouch's notes in 1.3.0's snapshots.
+- A timer that a conversion makes due at once is judged at the rehearsal's time, and not at that of `--at`.
+- `unsafe_fallback` misses a new build at a replica of 1.3.0, or at one that has yet to compile it.
+- A voter that missed the revocations of an override may lead. A successor such as `shop+2` may lose its half of the long-lived receipts once `shop` is revoked.
+- A standby exporter's note may have a stale count of partitions. An exporter of 1.3.0 beside a new one books a split topic's steps twice, so the changelog has all of them stopped first.
+- A restarted voter compiles abandoned modules before the newest. With restarts every few seconds on starved cores, no upgrade got its votes for 270 s.
+- With slow reads at every voter, a restarted observer waited 7.5 s for a parent. A Go client may prefer a name's useless second address for a minute.
+- The sharing of the processor, with pipelined streams on saturated cores.
