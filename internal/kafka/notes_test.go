@@ -215,3 +215,24 @@ func TestCompactionKeepsAFirstCursorBesideAVoidOne(t *testing.T) {
 		t.Errorf("both have the key %s", first.Key)
 	}
 }
+
+// The brokers go back to before the lost write, so the exporter meets the change of history again, and has nothing to lift above.
+func TestAConsumerThatRepeatsItsStepsOutlastsBrokersThatForgetALift(t *testing.T) {
+	b, notes, kept := newRig(t), notebook{}, write(1, 1)
+	old, later := feedOf("old", []feed.Write{kept, write(2, 60)}), feedOf("new", []feed.Write{kept, write(2, 2), write(3, 3)})
+	var consumer billing
+	must(t, b.runThrough(1, old, notes.use))
+	early := b.copyDisk()
+	must(t, b.runThrough(2, old, notes.use))
+	consumer.readAll(b)
+	consumer.reverseAfter(1)
+	must(t, b.runThrough(2, later, resetTo(1), notes.use))
+	consumer.readAll(b)
+	b.broker.Close()
+	b.boot(early)
+	consumer.reverseAfter(1)
+	must(t, b.runThrough(3, later, resetTo(1), notes.use))
+	if consumer.readAll(b); consumer.String() != "old:1 new:2 new:3" {
+		t.Errorf("it has booked %v", &consumer)
+	}
+}
