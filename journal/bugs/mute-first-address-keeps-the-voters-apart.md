@@ -19,4 +19,4 @@
 **Tests.** `TestAnAddressThatAcceptsAndSaysNothingGoesLast` and `TestTheSearchForAStatusDialsAgainAfterASilence`. That the survey, S3, Kafka and the voters use this was seen only in the trial.
 
 **Cost, and what is left.** After a replica was paused, its name's addresses may be tried in another order for a minute. A handshake for a first status is begun anew after five seconds.
-If S3's first address is mute, the archiver gets past it, but `verify` and `export` fail after a minute: the library does not repeat its first request.
+With S3's first address mute, `verify` and `export` still failed after a minute, since the library does not repeat its request for the bucket's region. We now do, once (`TestAFirstRequestThatIsNeverAnsweredIsSentAgain`). So a server that is wholly silent takes two minutes to fail them.

@@ -60,7 +60,7 @@ func openS3(place string, stallLimit time.Duration) (Store, error) {
 	transport.DialContext = dial.Within(dialLimit)
 	client, err := minio.New(server.Host, &minio.Options{
 		Secure: secure, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Creds: newKeyChain(), Transport: impatient{transport, stallLimit}, MaxRetries: tries,
+		Creds: newKeyChain(), Transport: askingTwice{impatient{transport, stallLimit}}, MaxRetries: tries,
 	})
 	return &bucket{client, name, prefix}, err
 }
