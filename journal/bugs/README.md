@@ -214,6 +214,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After hundreds of jobs with long arguments, `rulebook job` failed for good](job-command-fails-for-good-after-hundreds-of-jobs.md)
 - [A job could not be finished for the keys where it had failed](job-never-returns-to-the-keys-that-it-failed-for.md)
 - [After a job or 100,000 writes, one caller could roll back a sound version](job-or-full-shadow-lets-one-caller-roll-back.md)
+- [While a job deleted rows, bad calls failed a sound version's probation](job-that-deletes-makes-old-flaws-count.md)
 - [A joined session bills on another group's terms](joined-session-bills-on-another-groups-terms.md)
 - [Joined usage with no grant lets money be granted twice](joined-usage-with-no-grant-lets-money-be-granted-twice.md)
 - [A joint report takes the cover of one that it has overtaken](joint-report-takes-an-overtaken-reports-cover.md)
@@ -242,6 +243,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The exporter panicked when it was stopped while it read from the archive](kafka-panics-while-filling-from-the-archive.md)
 - [After an override, Kafka's documented consumer dropped the new history's writes](kafka-repeats-across-histories.md)
 - [A reset lifted nothing if the cursor had been lost before it](kafka-reset-without-a-cursor-lifts-nothing.md)
+- [Two exporters sent a lost topic in different forms, and later jobs were booked twice](kafka-running-exporter-keeps-another-form.md)
 - [The exporter sent a result that a `resolve` had replaced](kafka-sends-a-result-that-resolve-replaced.md)
 - [A job's lines that had been split came again whole, and a consumer dropped them](kafka-sends-split-lines-again-whole.md)
 - [A write of over 900,000 bytes reached Kafka shortened](kafka-shortens-a-large-write.md)
@@ -423,6 +425,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The Go client dropped the deadline of a read](read-ignores-its-deadline.md)
 - [Under a full quota, a repair took back a balance that had been answered](read-under-a-full-quota-is-taken-back-by-a-repair.md)
 - [A reader of the feed could note the topic `*`](reader-replaces-the-clusters-own-note.md)
+- [Any reader of the feed can note a lift for another's topic](readers-note-lifts-another-exporters-order.md)
 - [`lost` and `salvage` could cost a replica its log](reading-a-log-sets-it-aside.md)
 - [`/readyz` could say "serving" just after a stall, when the replica did not](ready-after-a-stall.md)
 - [From 32 GiB of receipts, the index led to the wrong places](receipt-references-wrap.md)
