@@ -223,27 +223,37 @@ func (a *attempt) checkStillNew(ctx context.Context) error {
 	return a.lookAgain()
 }
 
-// followSplit has an exporter of whole lines take the form of the topic's first cursor, and begin again if that splits them.
+// followSplit has an exporter of whole lines take the form of a new first cursor, and begin again if that splits them.
 // The brokers have then lost both topics, and another exporter has begun them anew. It splits only what was logged after the loss.
 func (a *attempt) followSplit(ctx context.Context) error {
 	if a.at.Split != 0 {
 		return nil
 	}
+	switch split, err := a.firstSplit(ctx); {
+	case err != nil:
+		return err
+	case a.endedSplit == nil:
+		a.endedSplit = &split
+	case split > 0 && split != *a.endedSplit:
+		a.at.Split = split
+		return errBeginAgain
+	}
+	return nil
+}
+
+// firstSplit returns form.Split of the topic's first cursor, or 0 if there is none.
+func (a *attempt) firstSplit(ctx context.Context) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
 	cursors, err := a.spans(ctx, a.cursorTopic())
 	if err != nil || cursors[0].empty() {
-		return err
+		return 0, err
 	}
-	switch other, err := a.readCursor(ctx, cursors[0].start); {
-	case err == nil && other.Split > 0:
-		a.at.Split = other.Split
-		return errBeginAgain
-	case err == errVoid || errors.Is(err, errNoCursor):
-		return nil
-	default:
-		return err
+	first, err := a.readCursor(ctx, cursors[0].start)
+	if err == errVoid || errors.Is(err, errNoCursor) {
+		return 0, nil
 	}
+	return first.Split, err
 }
 
 // splitUnknown is form.Split in a topic that began while the cluster could not say whether it was new. No line that could be split goes out meanwhile.

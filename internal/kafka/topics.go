@@ -43,8 +43,9 @@ func (a *attempt) prepare(ctx context.Context) error {
 			a.at = a.given
 			return err
 		}
-		a.prepared = true
-	} else if err := a.followSplit(ctx); err != nil {
+		a.prepared, a.endedSplit = true, nil
+	}
+	if err := a.followSplit(ctx); err != nil {
 		return err
 	}
 	if a.at.Split == splitUnknown && a.Notes != nil {

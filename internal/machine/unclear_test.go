@@ -8,6 +8,25 @@ import (
 	"example.com/rulebook/internal/proof/known"
 )
 
+// The shadow cannot know how much of its fuel a failed call has burned, and a slice is meant to last a few milliseconds.
+func TestNoCallPaysForManyFailuresThatTheShadowHasDeferred(t *testing.T) {
+	p := startPlans(t)
+	if known.Bug(t, "one call ran .* failures again") {
+		return
+	}
+	p.choose("a", 2)
+	p.upgrade("m")
+	for range 2000 {
+		apply(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": 1}`))
+	}
+	if err := p.Apply(p.Time()+second, encodeAll([]Command{call(t, p.Machine, "charge", `{"key": "a"}`)}), nil); err != nil {
+		t.Fatal(err)
+	}
+	if ran := 2000 - p.deferred(); ran > 15 {
+		t.Errorf("one call ran %d failures again", ran)
+	}
+}
+
 func TestAFullShadowTellsAnOldFlawFromASpoiltRow(t *testing.T) {
 	sound, spoiling := startPlans(t), startPlans(t)
 	if known.Bug(t, "(?s)the sound version has failed.*the version that spoils rows has stayed") {

@@ -11,3 +11,6 @@
 **Test.** `TestARunningExporterTakesTheFormOfATopicThatWasBegunAgain`.
 
 **Cost.** One more read at those times. If the exporter meets no failure on its return, it may send whole lines until its next cursor, a second later.
+
+**That fix caused a bug,** which another independent test, by a model, found before it was released. After an exporter of 1.3.0 had ended a topic's split, this one took it up again from the first cursor, and split lines that it had sent whole.
+It now follows only a first cursor that is new since it found its place. `TestNoExporterGoesBackToASplitThatRelease130HasEnded` fails without that.

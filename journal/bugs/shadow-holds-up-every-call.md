@@ -16,3 +16,6 @@ An independent test, by a model, then delayed a verdict by 40 s, with 9,000 call
 **Cost.** Rules that spoil rows run for longer, by about four times what the shadow has to do, and it works only as calls come. A shadow that overflows while it is behind begins afresh, and its open questions count as unclear.
 
 **What is left.** The start of a job or a drop during a probation still has it catch up in one go.
+
+**Still open.** The shadow counts a failed call as 20,000 fuel, since it cannot know what that burned. An independent test, by a model, made each failure burn nearly all of its fuel, and 60 calls then took 30 to 150 ms of processor time each.
+To count the whole million was worse: rules that spoilt rows then ran for 40 s more. `TestNoCallPaysForManyFailuresThatTheShadowHasDeferred` is expected to fail.
