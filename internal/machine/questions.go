@@ -47,7 +47,7 @@ func (s *understudy) leaveUnclear(c cue) {
 	s.unclear++
 }
 
-// rowsMet encodes each key of the latest run, with those of its settled rows that the proven rules can read. Lists are left out.
+// rowsMet encodes each key of the latest run, with those of its settled rows that the run read and the proven rules know. A list stands for its owner.
 func (s *understudy) rowsMet() []byte {
 	var e encoder
 	var stored entry.Entry
@@ -61,7 +61,12 @@ func (s *understudy) rowsMet() []byte {
 		if found && r.Decode(&stored, record) == nil {
 			var tables []uint8
 			for _, row := range stored.Rows {
-				if !r.Tables[row.Table].List && r.hasTable(s.of, row.Table) {
+				if r.Tables[row.Table].List && t.read.has(row.Table) {
+					t.read.add(r.Tables[row.Table].Owner)
+				}
+			}
+			for _, row := range stored.Rows {
+				if !r.Tables[row.Table].List && t.read.has(row.Table) && r.hasTable(s.of, row.Table) {
 					tables = append(tables, row.Table)
 				}
 			}
@@ -83,11 +88,15 @@ func (s *understudy) lackedARow(met []byte) bool {
 	for d := (decoder{rest: met}); len(d.rest) > 0; {
 		key, tables := d.bytes(), d.bytes()
 		h := s.find(key, s.seed)
-		if shaded.Reset(); h == nil {
+		at := slices.IndexFunc(s.tx.touched, func(t touched) bool { return bytes.Equal(t.key, key) })
+		if shaded.Reset(); h == nil || at < 0 {
 			continue
 		}
-		lacking := h.exists && s.upgrades.registry.Decode(&shaded, h.Record) != nil || slices.ContainsFunc(tables, lacks)
-		if lacking && slices.ContainsFunc(s.tx.touched, func(t touched) bool { return bytes.Equal(t.key, key) }) {
+		record, exists := h.Record, h.exists
+		if t := &s.tx.touched[at]; t.changed {
+			record, exists = t.settled, t.settled.Key != nil
+		}
+		if exists && s.upgrades.registry.Decode(&shaded, record) != nil || slices.ContainsFunc(tables, lacks) {
 			return true
 		}
 	}

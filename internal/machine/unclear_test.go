@@ -8,6 +8,27 @@ import (
 	"example.com/rulebook/internal/proof/known"
 )
 
+func TestARowThatATimerMakesUnderEveryVersionIsNoNewRow(t *testing.T) {
+	p := startPlans(t)
+	p.upgrade("d")
+	apply(t, p.Machine, call(t, p.Machine, "order", `{"key": "a"}`))
+	if err := p.Apply(p.Time()+2*second, encodeAll([]Command{call(t, p.Machine, "share", `{"key": "a"}`)}), nil); err != nil {
+		t.Fatal(err)
+	}
+	if p.awaitAnswers(); p.tally.Calls < 2 || p.tally.Failures > 0 {
+		t.Errorf("an old flaw led to %+v", p.tally)
+	}
+}
+
+func TestANewRowThatNoCallReadsShieldsNoSpoiltOne(t *testing.T) {
+	p := startPlans(t)
+	p.choose("a", 1)
+	p.upgrade("i")
+	if p.choose("a", 1); p.outlasts("a") {
+		t.Error("the version has stayed")
+	}
+}
+
 // The shadow cannot know how much of its fuel a failed call has burned, and a slice is meant to last a few milliseconds.
 func TestNoCallPaysForManyFailuresThatTheShadowHasDeferred(t *testing.T) {
 	p := startPlans(t)

@@ -552,6 +552,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`serve --data` on a folder that was no replica's moved its files away, and deleted the large ones](serve-destroys-a-foreign-folder.md)
 - [A service released the grant of the rating group with its number](service-releases-a-rating-groups-grant.md)
 - [Once in a probation, all calls waited for up to 0.6 s](shadow-holds-up-every-call.md)
+- [The shadow took too many rows for ones that only the new rules had made](shadow-takes-too-many-rows-for-new.md)
 - [A sheet dropped the rows above its header, and misread others](sheet-drops-the-rows-above-its-header.md)
 - [A price file was keyed by its row numbers](sheet-is-keyed-by-the-wrong-column.md)
 - [A sheet refused the documented guard for zeros](sheet-refuses-the-documented-guard-for-zeros.md)

@@ -9,6 +9,7 @@ import (
 
 type (
 	Account struct{ Plan, Users, Spent int64 }
+	Invoice struct{ Sum int64 }
 	Change  struct {
 		Key         string
 		Plan, Parts int64
@@ -18,7 +19,7 @@ type (
 var variant = "variant=_"
 
 // These are the variants.
-const dearer, unpriced, zeroing, wider, mended = 'd', 'u', 'z', 'w', 'm'
+const dearer, unpriced, zeroing, wider, mended, invoicing = 'd', 'u', 'z', 'w', 'm', 'i'
 
 func is(letter byte) bool { return variant[len(variant)-1] == letter }
 
@@ -29,7 +30,10 @@ func choose(tx sdk.Tx[Account], c Change) (Account, error) {
 		return Account{}, errors.New("no_such_plan")
 	}
 	account := &Account{Plan: c.Plan, Users: 1}
-	if is(unpriced) {
+	if is(invoicing) {
+		invoices.Put(tx.At(c.Key), &Invoice{})
+	}
+	if is(unpriced) || is(invoicing) {
 		account.Plan++
 	} else if is(zeroing) {
 		account.Users = 0
@@ -63,7 +67,24 @@ func look(tx sdk.Tx[Account], c Change) (Account, error) {
 	return *account, nil
 }
 
-var accounts = sdk.Records[Account]()
+var (
+	accounts = sdk.Records[Account]()
+	invoices = sdk.NewTable[Invoice]("invoice", 1)
+	bill     = accounts.Timer("bill")
+)
+
+// order has an invoice made in a second.
+func order(tx sdk.Tx[Account], c Change) (Account, error) {
+	account, _ := tx.Get(c.Key)
+	tx.Put(c.Key, account)
+	bill.Set(tx.At(c.Key), tx.Now()+1e9)
+	return *account, nil
+}
+
+func share(tx sdk.Tx[Account], c Change) (Invoice, error) {
+	invoice, _ := invoices.Get(tx.At(c.Key))
+	return Invoice{invoice.Sum / c.Parts}, nil
+}
 
 func promote(e sdk.Entry, _ struct{}) {
 	account, _ := accounts.Get(e)
@@ -78,8 +99,12 @@ func init() {
 		prices = append(prices, 30)
 	}
 	sdk.Register(sdk.Rules[Account]{
-		Name: "plans", Layout: 1, Parts: []sdk.Part{sdk.Job(accounts, "promote", "", promote)},
-		Methods: []sdk.Method[Account]{sdk.Write("choose", "", choose), sdk.Write("charge", "", charge), sdk.Write("rent", "", rent), sdk.Write("look", "", look)},
+		Name: "plans", Layout: 1,
+		Parts: []sdk.Part{sdk.Job(accounts, "promote", "", promote), invoices, bill.Runs(func(e sdk.Entry) { invoices.Put(e, &Invoice{10}) })},
+		Methods: []sdk.Method[Account]{
+			sdk.Write("choose", "", choose), sdk.Write("charge", "", charge), sdk.Write("rent", "", rent), sdk.Write("look", "", look),
+			sdk.Write("order", "", order), sdk.Write("share", "", share),
+		},
 	})
 }
 
