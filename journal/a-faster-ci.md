@@ -58,6 +58,9 @@ That feeds on itself: the load goes on meanwhile, so the rehearsal has more call
 Alone on four cores, with that many calls, the replay took 40 s and the upgrade ended. Four copies on three cores did not even compile the rules in time. We did not catch the starved rehearsal itself again, so that it was slow and not stuck is inferred.
 That step now runs five scripts at a time. No script or limit changed.
 
+The simulator under the race detector needs about 4,000 processor-seconds, and has the lowest priority. It took 1,100 to 1,330 s in CI alone, and twice met go test's 30 minutes beside other work, while its tests were still advancing.
+So the steps of that lane now have 60 minutes. They run in simulated time, and none of their own limits changed.
+
 ## What is left
 
 Tests with real processes still depend on real time through their limits: two minutes for a condition, and the cluster's own timeouts. A machine that is starved enough fails them.

@@ -140,3 +140,51 @@ The host kept the cores waiting for 40, 4 and 34 s in the runs of 5160a79d, and 
 | p99 | 99, 80, 89 | 91, 94, 92 |
 
 The loss of a site cost more in every run of the new commit, by 24 to 220 ms. Three pairs do not settle that, and we did not trace it.
+
+## The whole release
+
+Commits 5160a79d and cb5eea93 ran in turn, three times each with no warm-up, under their own drills, on one machine with 32 AMD EPYC cores.
+Each turn ran 30 s through the Diameter gateways (`rewrite-5m.json` with 1,000,000 accounts, `--via gy`), then `saturate-5m.json --rate-scale 1.5`, then `rewrite-5m.json`, uncut.
+All eighteen runs exited with 0, with no violation, no election, and no command unanswered or refused.
+
+The figures are in the order of the runs. A window's figure is the p99 of its writes. The price change's window is that from 10 to 15 s (saturation has no price change). The rewrite's windows are those that overlap it, from submission to its end, and its length counts from activation.
+**The host disturbed the first turn of 5160a79d:** it took 57, 7 and 48 s of processor time from its three runs, and at most 3 s from any other run.
+A replica reported a slow disk for about 3 s in that turn's `rewrite-5m.json`, during its worst window, and another after the load of the third saturation of cb5eea93.
+
+| | 5160a79d | cb5eea93 |
+|---|---|---|
+| **Diameter:** p50, ms | 26.9, 18.4, 18.9 | 25.5, 25.2, 25.2 |
+| p99, ms | 71.4, 34.3, 34.6 | 61.3, 52.9, 57.3 |
+| The worst window before any upgrade, ms | 55.7, 30.8, 31.9 | 39.2, 38.0, 37.2 |
+| The worst window of the price change, ms | 70.9, 36.0, 36.7 | 78.3, 54.8, 69.1 |
+| The worst window while rewriting, ms | 103.4, 38.3, 38.4 | 74.2, 69.4, 98.8 |
+| The worst window of the run, ms | 103.4, 38.3, 38.4 | 78.3, 69.4, 98.8 |
+| The slowest command, ms | 149, 56, 64 | 115, 103, 136 |
+| The rewrite's length, s | 5.8, 5.4, 5.4 | 5.8, 5.6, 5.6 |
+| Thousands of answers a second, from 10 to 20 s | 60, 60, 60 | 60, 60, 60 |
+| Cores of all replicas | 14.7, 14.5, 14.4 | 17.0, 17.1, 17.1 |
+| A replica's peak memory, GiB | 1.72, 1.64, 1.61 | 1.73, 1.71, 1.76 |
+| **Saturation:** thousands of answers a second, from 10 to 20 s | 224, 280, 314 | 258, 282, 292 |
+| p50, s | 8.4, 5.7, 4.8 | 6.6, 5.9, 5.5 |
+| p99, s | 15.2, 12.0, 9.4 | 12.6, 11.2, 10.4 |
+| The worst window, of the rewrite and of the run, s | 15.7, 12.6, 9.7 | 13.0, 11.7, 10.8 |
+| The rewrite's length, s | 37.2, 33.7, 30.9 | 34.6, 33.1, 31.9 |
+| Cores of all replicas | 20.1, 19.6, 18.8 | 19.8, 19.4, 18.8 |
+| A replica's peak memory, GiB | 4.04, 4.10, 4.05 | 3.98, 4.10, 3.98 |
+| **Rewrite:** p50, ms | 17.8, 16.9, 16.3 | 17.3, 17.3, 16.6 |
+| p99, ms | 65.4, 35.3, 31.6 | 41.1, 39.4, 35.1 |
+| The worst window of the price change, ms | 64.3, 30.6, 29.6 | 30.3, 28.9, 30.8 |
+| The window after it, from 15 to 20 s, ms | 66.8, 30.1, 30.6 | 70.1, 59.9, 53.5 |
+| The worst window while rewriting, ms | 69.6, 34.8, 45.3 | 50.8, 53.2, 44.5 |
+| The worst window of the run, ms | 291.8, 59.5, 45.3 | 70.1, 59.9, 53.5 |
+| The slowest command, ms | 340, 83, 69 | 105, 102, 85 |
+| The rewrite's length, s | 14.9, 14.1, 12.9 | 13.5, 13.8, 13.6 |
+| Thousands of answers a second, from 10 to 20 s | 60, 60, 60 | 60, 60, 60 |
+| Cores of all replicas | 15.3, 15.0, 14.9 | 15.0, 15.2, 15.0 |
+| A replica's peak memory, GiB | 3.47, 3.55, 3.62 | 3.46, 3.57, 3.46 |
+
+**Through Diameter every run of the new commit was slower than both quiet runs of the old,** though it held the rate: the replicas took 18% more processor time, the median wait rose by 6 to 7 ms, the p99 went from about 34 ms to 53 to 61, and the worst window from 38 ms to 69 to 99.
+Through the Go client no change shows in capacity, cores, memory or the rewrite's length, though both commits got faster in saturation from turn to turn, so a small one could be hidden.
+But at 60,000 a second the window after the price change was the new commit's worst in every run, at 54 to 70 ms against 30 to 31 in the old one's quiet runs, and its p99 was 35 to 41 ms against 32 to 35; we traced neither.
+
+One later fix touches a command's way, and was not timed: each read of a row [sets a bit](bugs/shadow-takes-too-many-rows-for-new.md).
