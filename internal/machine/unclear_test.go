@@ -29,6 +29,23 @@ func TestANewRowThatNoCallReadsShieldsNoSpoiltOne(t *testing.T) {
 	}
 }
 
+// Every version would fail these charges, if it had that invoice.
+func TestAnOldFlawThatATimerCopiesFromANewRowRollsNothingBack(t *testing.T) {
+	p := startPlans(t)
+	if known.Bug(t, "the sound version was rolled back") {
+		return
+	}
+	p.upgrade("c")
+	p.choose("a", 0)
+	apply(t, p.Machine, call(t, p.Machine, "order", `{"key": "a"}`))
+	if err := p.Apply(p.Time()+2*second, encodeAll([]Command{{Kind: Wake, Key: []byte("a")}}), nil); err != nil {
+		t.Fatal(err)
+	}
+	if !p.outlasts("a") {
+		t.Error("the sound version was rolled back")
+	}
+}
+
 // The shadow cannot know how much of its fuel a failed call has burned, and a slice is meant to last a few milliseconds.
 func TestNoCallPaysForManyFailuresThatTheShadowHasDeferred(t *testing.T) {
 	p := startPlans(t)

@@ -11,3 +11,6 @@
 **Tests.** `TestARowThatATimerMakesUnderEveryVersionIsNoNewRow` and `TestANewRowThatNoCallReadsShieldsNoSpoiltOne`, which fail without the fix.
 
 **Cost.** Every read of a row sets one bit.
+
+**Still open.** Another independent test, by a model, had an unchanged timer copy a value from a new row into the account. The failing call then reads only the account, so one caller rolls the sound version back.
+Before this fix that version stayed, but so did those that spoil rows in plain use, which is worse. No fix was tried. `TestAnOldFlawThatATimerCopiesFromANewRowRollsNothingBack` is expected to fail.

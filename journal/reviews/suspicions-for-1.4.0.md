@@ -45,6 +45,8 @@ Independent tests, by models, ran the real programs. Their finds are in [the not
 - A timer that a conversion makes due at once is judged at the rehearsal's time, and not at that of `--at`.
 - `unsafe_fallback` misses a new build at a replica of 1.3.0, or at one that has yet to compile it.
 - A voter that missed the revocations of an override may lead. A successor such as `shop+2` may lose its half of the long-lived receipts once `shop` is revoked.
+- A blind write that is too large only beside a new row may be blamed on a version on probation. `unsafe_fallback` may look too far behind a failed version, or not far enough after `--no-probation`, a rollback and a repeat.
+- An exporter may send whole lines for a second after another has begun a lost topic with split ones, and one that began without the cluster's word may miss that.
 - A standby exporter's note may have a stale count of partitions. An exporter of 1.3.0 beside a new one books a split topic's steps twice, so the changelog has all of them stopped first.
 - A restarted voter compiles abandoned modules before the newest. With restarts every few seconds on starved cores, no upgrade got its votes for 270 s.
 - With slow reads at every voter, a restarted observer waited 7.5 s for a parent. A Go client may prefer a name's useless second address for a minute.

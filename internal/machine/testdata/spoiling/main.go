@@ -19,7 +19,7 @@ type (
 var variant = "variant=_"
 
 // These are the variants.
-const dearer, unpriced, zeroing, wider, mended, invoicing = 'd', 'u', 'z', 'w', 'm', 'i'
+const dearer, unpriced, zeroing, wider, mended, invoicing, crediting = 'd', 'u', 'z', 'w', 'm', 'i', 'c'
 
 func is(letter byte) bool { return variant[len(variant)-1] == letter }
 
@@ -30,8 +30,8 @@ func choose(tx sdk.Tx[Account], c Change) (Account, error) {
 		return Account{}, errors.New("no_such_plan")
 	}
 	account := &Account{Plan: c.Plan, Users: 1}
-	if is(invoicing) {
-		invoices.Put(tx.At(c.Key), &Invoice{})
+	if is(invoicing) || is(crediting) {
+		invoices.Put(tx.At(c.Key), &Invoice{2})
 	}
 	if is(unpriced) || is(invoicing) {
 		account.Plan++
@@ -81,6 +81,16 @@ func order(tx sdk.Tx[Account], c Change) (Account, error) {
 	return *account, nil
 }
 
+// runBill takes the plan from any invoice that is there.
+func runBill(e sdk.Entry) {
+	if invoice, found := invoices.Get(e); found {
+		account, _ := accounts.Get(e)
+		account.Plan = invoice.Sum
+		accounts.Put(e, account)
+	}
+	invoices.Put(e, &Invoice{10})
+}
+
 func share(tx sdk.Tx[Account], c Change) (Invoice, error) {
 	invoice, _ := invoices.Get(tx.At(c.Key))
 	return Invoice{invoice.Sum / c.Parts}, nil
@@ -100,7 +110,7 @@ func init() {
 	}
 	sdk.Register(sdk.Rules[Account]{
 		Name: "plans", Layout: 1,
-		Parts: []sdk.Part{sdk.Job(accounts, "promote", "", promote), invoices, bill.Runs(func(e sdk.Entry) { invoices.Put(e, &Invoice{10}) })},
+		Parts: []sdk.Part{sdk.Job(accounts, "promote", "", promote), invoices, bill.Runs(runBill)},
 		Methods: []sdk.Method[Account]{
 			sdk.Write("choose", "", choose), sdk.Write("charge", "", charge), sdk.Write("rent", "", rent), sdk.Write("look", "", look),
 			sdk.Write("order", "", order), sdk.Write("share", "", share),
