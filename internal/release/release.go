@@ -15,7 +15,7 @@ import (
 )
 
 // Version is this release's number.
-const Version = "1.4.0"
+const Version = "1.5.0"
 
 // Previous is the only other release that this one serves beside.
 const Previous = "1.3.0"
@@ -36,7 +36,7 @@ const (
 	// LowestServed is the lowest level at which it answers callers, or runs beside another release.
 	LowestServed = 4
 	// Highest is the highest level that it knows. A new cluster starts there.
-	Highest = 5
+	Highest = 6
 )
 
 // Levels returns the range at which this binary serves.
