@@ -38,7 +38,8 @@ func Read(file []byte, row *schema.Type) (s *Sheet, unused []string, err error) 
 	}
 	lines, err := h.readLines()
 	if err == nil {
-		err = cmp.Or(h.checkTitle(lines, row), h.checkAbove(text, lines, row), checkSums(lines), h.checkRemarks(lines), h.checkCommas(lines, row))
+		err = cmp.Or(h.checkTitle(lines, row), h.checkAbove(text, lines, row), checkSums(lines),
+			h.checkKeyFormats(lines), h.checkRemarks(lines), h.checkCommas(lines, row))
 	}
 	if err == nil {
 		err = h.packLines(lines, row)

@@ -1,0 +1,58 @@
+package sheet
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+)
+
+var (
+	// formattedWhole is a whole number as a spreadsheet shows it: in groups of three or in India's groups of two,
+	// perhaps with a fraction of zeros and a currency's sign. Its first submatch is the number without that fraction.
+	formattedWhole = regexp.MustCompile(`^\p{Sc}?\p{Zs}?([-+]?(?:[1-9]\d{0,2}(?:[` + groupMarks + `]\d{2,3})*[` + groupMarks + `]\d{3}|0|[1-9]\d*))` +
+		`(?:[.,]0+)?\p{Zs}?\p{Sc}?$`)
+	plainWhole = regexp.MustCompile(`^[-+]?\d+$`)
+	// markedDigits is any key of digits with marks between them, such as 1.5 or 10.0.0.1.
+	markedDigits = regexp.MustCompile(`^\d+(?:[` + groupMarks + `]\d+)+$`)
+)
+
+// checkKeyFormats refuses a key that a number format may have changed, as from 4477 to 4,477 or 4477.00, since it would match no lookup.
+// It passes one that is marked as text, or whose marks also occur in a key that no such format gives.
+func (h *header) checkKeyFormats(lines []line) error {
+	var suspects []*line
+	meant := map[rune]bool{}
+	for i := range lines {
+		switch l := &lines[i]; {
+		case allDigits(l.key) || strings.ContainsFunc(l.key, unicode.IsLetter) || plainWhole.MatchString(l.key):
+		case formattedWhole.MatchString(l.key):
+			suspects = append(suspects, l)
+		case markedDigits.MatchString(l.key):
+			for _, r := range l.key {
+				meant[r] = true
+			}
+		}
+	}
+	for _, l := range suspects {
+		strange := strings.ContainsFunc(l.key, func(r rune) bool { return !isDigit(r) && !meant[r] })
+		if strange && !isShielded(l.written[h.key]) {
+			plain := strings.Map(withoutGroupMarks, formattedWhole.FindStringSubmatch(l.key)[1])
+			return fmt.Errorf("row %d: its key is %q, which may be %s in a number format; format the column as text, or write '%s if the key is just that",
+				l.number, l.key, plain, l.key)
+		}
+	}
+	return nil
+}
+
+func withoutGroupMarks(r rune) rune {
+	if strings.ContainsRune(groupMarks, r) {
+		return -1
+	}
+	return r
+}
+
+// isShielded reports whether a cell, as it was written, begins with one of the marks that keep text as text.
+func isShielded(written string) bool {
+	text := strings.TrimLeftFunc(written, func(r rune) bool { return r == '"' || unicode.IsSpace(r) })
+	return strings.HasPrefix(text, "'") || strings.HasPrefix(text, "=")
+}
