@@ -83,6 +83,9 @@ func Check(b []byte) error {
 	if encoding := markOf(b); encoding != "" {
 		return fmt.Errorf("begins with the byte order mark of %s, which editors do not show: %s without one", encoding, advice)
 	}
+	if err := CheckUncompressed(b); err != nil {
+		return err
+	}
 	if bytes.IndexByte(b, 0) >= 0 {
 		return fmt.Errorf("holds zero bytes, as UTF-32 does, or UTF-16 with no byte order mark: %s", advice)
 	}
@@ -92,6 +95,16 @@ func Check(b []byte) error {
 			return fmt.Errorf("holds the byte %#x, which is not UTF-8, as if its encoding were Windows-1252 or the like: %s", rest[0], advice)
 		}
 		rest = rest[size:]
+	}
+	return nil
+}
+
+// CheckUncompressed refuses bytes that begin as a file of gzip, zstd, xz or zip does. Its message follows a name for them.
+func CheckUncompressed(head []byte) error {
+	for _, magic := range []string{"\x1f\x8b", "\x28\xb5\x2f\xfd", "\xfd7zXZ", "PK\x03\x04"} {
+		if bytes.HasPrefix(head, []byte(magic)) {
+			return errors.New("is compressed, as an .xlsx or .ods file also is: decompress it, or save it as plain text")
+		}
 	}
 	return nil
 }
