@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/size"
@@ -23,6 +24,8 @@ const (
 	devReplicas = 3
 	// Peer ports lie this far above client ports, and so all lie below --port plus 100.
 	mostDevReplicas = 50
+
+	clockStill, clockRunning = "still", "running"
 )
 
 type devCommand struct {
@@ -32,6 +35,7 @@ type devCommand struct {
 	Replicas     int           `placeholder:"N" help:"How many replicas there are (default 3, or as before). A cluster that has another number gains or loses voters as it runs."`
 	Port         int           `placeholder:"P" help:"The first client port (default 7100, or as before). All ports lie below P+100."`
 	RestartAfter time.Duration `default:"5s" placeholder:"TIME" help:"How long a replica that dies stays down (default ${default})."`
+	Clock        string        `enum:"still,running," default:"" placeholder:"still|running" help:"Whether a restored cluster's time stands still at its state's, or goes on to the present (default still if a past state is chosen, or as before)."`
 	sheetFiles
 	restoring
 }
@@ -40,6 +44,8 @@ func (*devCommand) Help() string {
 	return `Each replica is a process of its own, with its own disk, on loopback and without credentials. A line that starts with "ready" says that they answer. Ctrl-C stops them all, and running dev again on the same folder resumes where it stopped. To start afresh, remove that folder.
 
 Other commands find a cluster in .rulebook by themselves, when they are run beside that folder.
+
+A copy of an archive's past state has a clock that stands still, so its reads give the balances of that time.
 
 	rulebook dev --rules examples/lanterna/v1
 	rulebook dev --rules ./rules --replicas 7 --dir /tmp/trial --port 8100
@@ -53,6 +59,9 @@ func (c *devCommand) Run(ctx context.Context, out *output) error {
 	}
 	if c.Pause && c.Restore == "" {
 		return errors.New("--pause goes with --restore. In a cluster that runs, use `rulebook timers pause` and `rulebook migration pause`")
+	}
+	if c.Clock == clockStill && c.Restore == "" {
+		return errors.New("--clock still goes with --restore. A cluster that was restored so keeps its time until it is resumed with --clock running")
 	}
 	if c.chosen() && c.Restore == "" {
 		return errors.New("an index, a time or a version to go back to needs an archive: name one with --restore")
@@ -93,9 +102,11 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 		file.ID += cluster.RestoredSuffix
 	}
 	out.say("making a cluster in %s, from %s", c.Dir, cmp.Or(c.Restore, "the rules in "+c.Rules))
-	return file, dir.fill(ctx, func(draft string) (err error) {
+	err = dir.fill(ctx, func(draft string) (err error) {
 		if c.Restore != "" {
-			_, err = c.restore(ctx, out, c.Restore, draft, file, nil, nil)
+			var point archive.Point
+			point, err = c.restore(ctx, out, c.Restore, draft, file, nil, nil)
+			file.StillAt = c.stillAt(point)
 		} else {
 			err = c.createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits())
 		}
@@ -104,6 +115,21 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 		}
 		return file.Save(filepath.Join(draft, cluster.FileName))
 	})
+	return file, err
+}
+
+// stillAt returns the time at which a restored cluster's clock stands, or zero if it runs.
+// With a running clock, the first read of a past state would renew and expire all that has fallen due since.
+func (c *devCommand) stillAt(restored archive.Point) time.Time {
+	switch {
+	case c.Clock == clockRunning || c.Clock == "" && !c.chosen():
+		return time.Time{}
+	case c.UntilTime != nil:
+		return c.UntilTime.UTC()
+	case restored.Index == 0: // no command has brought a time yet
+		return time.Time{}
+	}
+	return restored.Time
 }
 
 func (c *devCommand) resume(_ context.Context, out *output, dir *folder) (cluster.File, error) {
@@ -113,6 +139,9 @@ func (c *devCommand) resume(_ context.Context, out *output, dir *folder) (cluste
 	}
 	if c.Restore != "" {
 		return file, fmt.Errorf("there is a cluster in %s already, and a restore replaces nothing: choose another --dir", c.Dir)
+	}
+	if c.Clock == clockRunning {
+		file.StillAt = time.Time{}
 	}
 	for _, r := range file.Replicas {
 		file, _ = node.LatestFile(file, cluster.DataDir(c.Dir, r.Name)) // a copy that cannot be read leaves it as it is

@@ -51,6 +51,16 @@ func openFolder(path string) (*folder, error) {
 	}
 }
 
+// isInUse reports whether a folder is locked, as it is while dev runs.
+func isInUse(path string) bool {
+	lock, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer lock.Close()
+	return syscall.Flock(int(lock.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == syscall.EWOULDBLOCK
+}
+
 // close unlocks the folder, and removes it if it is new and still empty.
 func (f *folder) close() {
 	if f.made {

@@ -168,10 +168,19 @@ func (s *supervisor) announce(ctx context.Context) error {
 			}
 		}
 	})
-	if s.dir.path == devFolder {
+	switch {
+	case s.dir.path == devFolder:
 		s.out.say("Run other commands in this folder, or give them --addr %s.", first)
-	} else {
+	case isInUse(devFolder):
+		s.out.say("Give other commands --addr %s.", first)
+	default:
 		s.out.say("Give other commands --addr %s, or set RULEBOOK_ADDR to that.", first)
+	}
+	if os.Getenv(credentialsVariable) != "" {
+		s.out.say("First run `unset %s`, since that names another cluster.", credentialsVariable)
+	}
+	if at := s.file.StillAt; !at.IsZero() {
+		s.out.say("Its clock stands still at %s, so nothing later falls due. Resume it with --clock running to bring it to the present.", at.Format(time.RFC3339Nano))
 	}
 	return err
 }

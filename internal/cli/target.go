@@ -21,6 +21,7 @@ import (
 const (
 	pollEvery = 100 * time.Millisecond
 
+	addrVariable        = "RULEBOOK_ADDR"
 	credentialsVariable = "RULEBOOK_CREDENTIALS"
 )
 
@@ -29,6 +30,8 @@ type target struct {
 	Addr        []string      `env:"RULEBOOK_ADDR" placeholder:"HOST:PORT" help:"A replica to talk to; repeat it to fail over. The default is every replica that the credentials list, or those of the dev cluster in .rulebook, or else 127.0.0.1:7100."`
 	Credentials string        `env:"RULEBOOK_CREDENTIALS" placeholder:"DIR" help:"A caller's or an operator's folder, from init. A dev cluster needs none."`
 	Timeout     time.Duration `default:"${timeout=10s}" placeholder:"TIME" help:"How long to keep trying each request (default ${default})."`
+
+	conflict error // see AfterApply
 }
 
 // config leaves out the observers that the credentials list.
@@ -40,7 +43,10 @@ func (t *target) config() (client.Config, error) {
 
 func (t *target) listed() (client.Config, error) {
 	config := client.Addresses(loopbackPort(devPort))
-	var err error
+	err := t.conflict
+	if err != nil {
+		return config, err
+	}
 	if t.Credentials != "" {
 		if config, err = client.Load(t.Credentials); err != nil {
 			return config, fmt.Errorf("%w\n--credentials takes a folder made by `rulebook init`, such as %s", err, memberFolder(t.Credentials, string(cluster.Operator)))

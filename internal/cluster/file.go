@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"example.com/rulebook/api/voters"
@@ -47,6 +48,8 @@ type File struct {
 	Observers []Replica `json:"observers,omitempty"`
 	// EmptyVolumes says that the voters were given no first disks, and get the first state from an operator.
 	EmptyVolumes bool `json:"empty_volumes,omitempty"`
+	// StillAt is set for a dev cluster that shows a past state. Its logged time stands still there.
+	StillAt time.Time `json:"still_at,omitzero"`
 }
 
 // Replica is one voter or observer, and where to reach it.

@@ -32,7 +32,8 @@ const (
 // has elapsed, and only a majority of all the voters' clocks can make that reckoning jump.
 // With every voter heard, it is their median.
 type Clock struct {
-	host loop.Host
+	host  loop.Host
+	still time.Time // unless it is zero, the time to log, whatever the clocks say
 
 	agreed atomic.Int64 // the time at which Elapsed was 0; 0 until a majority is heard
 	floor  atomic.Int64 // the last logged time
@@ -48,11 +49,11 @@ type Clock struct {
 
 // NewClock takes the time by the reckoning of an earlier boot, if the machine has stayed up since, or else 0.
 // None is agreed until a majority has been heard.
-func NewClock(host loop.Host, inherited int64) *Clock {
+func NewClock(host loop.Host, inherited int64, still time.Time) *Clock {
 	if inherited != 0 {
 		inherited -= int64(host.Elapsed())
 	}
-	return &Clock{host: host, inherited: inherited}
+	return &Clock{host: host, still: still, inherited: inherited}
 }
 
 // Follow sets an observer's clock by its parent's.
@@ -82,10 +83,14 @@ func (c *Clock) prove(heard bounds, elapsed time.Duration) {
 
 // AgreedAt returns the time to log, or 0 until a majority has been heard.
 func (c *Clock) AgreedAt(elapsed time.Duration) int64 {
-	if agreed := c.agreed.Load(); agreed != 0 {
+	switch agreed := c.agreed.Load(); {
+	case agreed == 0:
+		return 0
+	case !c.still.IsZero():
+		return c.still.UnixNano()
+	default:
 		return agreed + int64(elapsed)
 	}
-	return 0
 }
 
 // InheritedAt returns the time by an earlier boot's reckoning. It returns 0 if there is none, or once a time is agreed.
