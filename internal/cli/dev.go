@@ -49,7 +49,7 @@ A copy of an archive's past state has a clock that stands still, so its reads gi
 
 	rulebook dev --rules examples/lanterna/v1
 	rulebook dev --rules ./rules --replicas 7 --dir /tmp/trial --port 8100
-	rulebook dev --restore monday.backup --replicas 7 --dir /tmp/copy
+	rulebook dev --restore monday.backup --clock still --replicas 7 --dir /tmp/copy
 	rulebook dev --restore /mnt/archive --until-index 81000 --dir /tmp/then`
 }
 

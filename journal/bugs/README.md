@@ -5,6 +5,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 
 - [In an overload, busier clients could keep another from getting any answer](a-client-starves-in-overload.md)
 - [A power cut destroyed logs that began in a freshly copied folder](a-copied-folder-is-not-synced.md)
+- [A write in a dev folder went to production](a-dev-folder-writes-to-production.md)
 - [One caller's flood of requests starved a replica, until it refused others with `no_majority`](a-flood-starves-a-replica.md)
 - [A late overshoot takes the next grant's terms](a-late-overshoot-takes-the-next-grants-terms.md)
 - [A loan bills a bundle in money](a-loan-bills-a-bundle-in-money.md)
@@ -12,8 +13,10 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A malformed query was partly ignored](a-malformed-query-is-partly-ignored.md)
 - [A new history hid a method](a-new-history-hid-a-method.md)
 - [A panic in the loop hung the replica](a-panic-hung-the-loop.md)
+- [A copy of a past state showed a later balance](a-past-copy-shows-a-later-balance.md)
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
+- [A sheet took `4,477` for a prefix](a-sheet-takes-a-key-in-a-number-format.md)
 - [A single service takes another single service's terms](a-single-service-takes-another-singles-terms.md)
 - [A store that faltered ended its readers](a-store-that-falters-ends-its-readers.md)
 - [A write overtook those that the brokers had lost](a-write-overtakes-what-the-brokers-lost.md)
