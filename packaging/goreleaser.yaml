@@ -27,8 +27,13 @@ archives:
     wrap_in_directory: true
     builds_info: {owner: root, group: root, mode: 0755}
     files:
-      - src: "{CHANGELOG.md,LICENSE*,deploy/alerts.yml,deploy/rulebook.service,deploy/rulebook-archive.service}"
-        info: {owner: root, group: root, mode: 0644, mtime: "2000-01-01T00:00:00Z"}
+      - src: "{README.md,CHANGELOG.md,LICENSE*,deploy/alerts.yml,deploy/*.service,docs/*}"
+        info: &file {owner: root, group: root, mode: 0644, mtime: "2000-01-01T00:00:00Z"}
+      - src: "examples/lanterna/**.{md,service,sql}"
+        info: *file
+      - src: dist/rules/*.wasm
+        dst: examples/lanterna
+        info: *file
 
 checksum:
   name_template: SHA256SUMS
