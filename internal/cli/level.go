@@ -36,10 +36,10 @@ type levelCommand struct {
 func (*levelCommand) Help() string {
 	return `A format level fixes what replicas send, save and hash. Binaries of different releases run together while they all support the cluster's level, so replace them one at a time, and roll back if you need to. Once you trust the new release, raise the level to use what it brings. That takes effect at one index, while the cluster serves, and is refused unless every voter supports the level. Afterwards an older binary no longer starts. Archivers run the log too, so they must support it as well.
 
-This release serves from level 4 on. A cluster whose data is of a lower level raises itself to 4 when it starts.
+This release serves from level 5 on. A cluster whose data is of a lower level raises itself to 5 when it starts.
 
 	rulebook level
-	rulebook level --raise 5`
+	rulebook level --raise 6`
 }
 
 type levelReport struct {

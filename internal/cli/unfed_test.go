@@ -10,14 +10,15 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server/servertest"
 )
 
 // No voter knows of the observer: only the operator's file lists it.
 func TestAnObserverThatNobodyFeedsIsHeeded(t *testing.T) {
-	c := servertest.StartAt(t, 4, false, "a")
+	c := servertest.StartAt(t, release.LowestServed, false, "a")
 	address := doctored{Backend: c.Replicas[0].Node, status: func(s *status.Status) {
-		s.Name, s.Levels.Highest, s.Memory = "o1", 4, 1<<20
+		s.Name, s.Levels.Highest, s.Memory = "o1", release.LowestServed, 1<<20
 	}}.serve(t)
 	file, path := c.File, filepath.Join(t.TempDir(), cluster.FileName)
 	file.Observers = []cluster.Replica{{Name: "o1", Site: "a", Client: address, Peer: "127.0.0.1:1"}}
@@ -26,7 +27,7 @@ func TestAnObserverThatNobodyFeedsIsHeeded(t *testing.T) {
 	}
 	flags := target{Credentials: path, Timeout: time.Minute}
 
-	raise := levelCommand{Raise: 5, consent: consent{Yes: true}, target: flags}
+	raise := levelCommand{Raise: release.Highest, consent: consent{Yes: true}, target: flags}
 	if err := raise.Run(t.Context(), new(output)); err == nil || !strings.Contains(err.Error(), "replica o1 runs") {
 		t.Errorf("the raise: %v", err)
 	}
@@ -49,7 +50,7 @@ func TestAnObserverThatNobodyFeedsIsHeeded(t *testing.T) {
 }
 
 func TestTheGoClientsQuotasHeedAnObserverThatNobodyFeeds(t *testing.T) {
-	c := servertest.StartAt(t, 4, false, "a")
+	c := servertest.StartAt(t, release.LowestServed, false, "a")
 	address := doctored{Backend: c.Replicas[0].Node, status: func(s *status.Status) { s.Name, s.Memory = "o1", 1<<20 }}.serve(t)
 	config := client.Addresses(c.Replicas[0].Client)
 	config.Replicas, config.Timeout = append(config.Replicas, client.Replica{Name: "o1", Address: address, Observer: true}), time.Minute

@@ -18,7 +18,7 @@ import (
 const Version = "1.5.0"
 
 // Previous is the only other release that this one serves beside.
-const Previous = "1.3.0"
+const Previous = "1.4.0"
 
 // The levels.
 const (
@@ -34,7 +34,7 @@ const (
 	// LowestRead is the lowest level of a disk, a backup or an archive that this binary opens and replays.
 	LowestRead = 1
 	// LowestServed is the lowest level at which it answers callers, or runs beside another release.
-	LowestServed = 4
+	LowestServed = 5
 	// Highest is the highest level that it knows. A new cluster starts there.
 	Highest = 6
 )

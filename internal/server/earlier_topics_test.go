@@ -19,11 +19,6 @@ func TestARaisedClusterMayHaveUnnotedTopicsUntilNow(t *testing.T) {
 		through, _ = strconv.ParseInt(note, 10, 64)
 		return through, found
 	}
-	if _, found := ask(); found {
-		t.Error("it keeps notes at level 4")
-	}
-	_, err := operator.RaiseLevel(t.Context(), 5)
-	must(t, err)
 	if operator.NoteTopic(t.Context(), protocol.EarlierTopics, "0") == nil {
 		t.Error("a reader has replaced the cluster's own note")
 	}

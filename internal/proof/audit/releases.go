@@ -133,8 +133,8 @@ func (a *audit) cross() {
 	a.checkLogs()
 }
 
-// lastRelease is the commit of 1.3.0, and nextLevel the first format level that it lacks.
-const lastRelease, nextLevel = "5160a79d", 5
+// lastRelease is the commit of 1.4.0, and nextLevel the first format level that it lacks.
+const lastRelease, nextLevel = "c67cb472", 6
 
 // install chooses the program of the replicas' next starts.
 func (a *audit) install(binary string, replicas ...int) {

@@ -31,13 +31,16 @@ import (
 
 var record = flag.Int("record", 0, "record the fixtures of this level, which must have none")
 
+// released is the highest level that a release has, and so the highest with fixtures.
+const released = 5
+
 func TestMain(m *testing.M) { story.Main(m) }
 
 func TestReleasedLevelsAreUnchanged(t *testing.T) {
 	if *record != 0 {
 		stored(*record).record(t)
 	}
-	for level := release.LowestRead; level <= release.Highest; level++ {
+	for level := release.LowestRead; level <= released; level++ {
 		t.Run(fmt.Sprint(level), stored(level).verify)
 	}
 }
