@@ -4,14 +4,10 @@ import (
 	"context"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"example.com/rulebook/api"
 )
 
-// From format level 5 on, the cluster remembers the archives and Kafka topics that it is copied to.
-// Below that, noting one is refused, and none is found.
+// The cluster remembers the archives and Kafka topics that it is copied to.
 
 // NoteArchive says that a place holds an archive of this cluster.
 func (c *Client) NoteArchive(ctx context.Context, place, id string) error {
@@ -38,8 +34,15 @@ func (c *Client) NoteTopic(ctx context.Context, topic, note string) error {
 	return err
 }
 
-// FindTopic is linearizable. It gives another name's note if these credentials have made none.
-// If they have, and another name has made one since, the latest follows theirs on a line of its own.
+// NameExporters says whose notes of a topic count, in place of any earlier list. It needs an operator, and format level 6.
+// From that level on, a topic with no list belongs to the first name that notes it. Others get the refusal not_an_exporter.
+func (c *Client) NameExporters(ctx context.Context, topic string, names []string) error {
+	_, err := c.voters().outlet(ctx, api.OutletKind_OUTLET_KIND_EXPORTERS, topic, new(strings.Join(names, ",")))
+	return err
+}
+
+// FindTopic is linearizable. It gives another exporter's note if these credentials have made none.
+// If they have, and another exporter has made one since, the latest follows theirs on a line of its own.
 func (c *Client) FindTopic(ctx context.Context, topic string) (note string, found bool, err error) {
 	reply, err := c.outlet(ctx, api.OutletKind_OUTLET_KIND_TOPIC, topic, nil)
 	return reply.GetNote(), reply.GetFound(), err
@@ -53,9 +56,6 @@ func (c *Client) outlet(ctx context.Context, kind api.OutletKind, place string, 
 func outletRequest(kind api.OutletKind, place string, note *string, reply **api.OutletReply) request {
 	return func(ctx context.Context, rpc api.RulebookClient) (err error) {
 		*reply, err = rpc.Outlet(ctx, &api.OutletRequest{Kind: kind, Place: strings.ToValidUTF8(place, "?"), Note: note})
-		if note == nil && status.Code(err) == codes.Unimplemented { // so it serves below level 5
-			return nil
-		}
 		return err
 	}
 }

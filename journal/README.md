@@ -131,6 +131,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.
 - [The feed](feed.md): a window outside the heap that readers poll, and a cursor that lives in Kafka.
 - [When Kafka loses writes](kafka-losses.md): noticing it, and sending them again.
+- [Who exports a topic](who-exports-a-topic.md): why the first name owns it, so that no reader can leave a false note.
+- [An old exporter leaves no trace](an-old-exporter-leaves-no-trace.md): two pasts that no program can tell apart, and the code that was deleted.
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
 - [Commands beside silent replicas](silent-replicas.md): one roll call for each command.
 - [Reading people's files](reading-files.md): one place that turns bytes into text.

@@ -55,6 +55,9 @@ const NoRelays = "-"
 // TooManyArchives ends a replica's reason for having no room, if it ignores the archive that was reported on.
 const TooManyArchives = "archives already, so retire one, or use another name"
 
+// NotAnExporter refuses to take or to give the notes of a Kafka topic, since the sender is not known to export it.
+const NotAnExporter = "not_an_exporter"
+
 // EarlierTopics stands for the Kafka topics of which a cluster could keep no note. From format level 5 on it is always found.
 // Its note is the logged time through which there may be one, in nanoseconds: the present if the cluster was raised to that level, and otherwise 0.
 const EarlierTopics = "*"

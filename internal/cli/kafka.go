@@ -6,8 +6,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -18,6 +20,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/dial"
 	"example.com/rulebook/internal/kafka"
 	"example.com/rulebook/internal/logs"
@@ -31,7 +34,7 @@ const (
 
 type kafkaCommand struct {
 	feedFlags
-	Brokers []string `required:"" placeholder:"HOST:PORT" help:"Some of Kafka's brokers."`
+	Brokers []string `placeholder:"HOST:PORT" help:"Some of Kafka's brokers. Only --exporters needs none."`
 	Topic   string   `help:"The topic (default rulebook, or rulebook.events with --events). The exporter's cursor is in TOPIC.cursor. It creates either if it is missing."`
 	After   position `default:"0" placeholder:"INDEX" help:"Where to begin if there is no cursor yet: after this index, or now. The default is the cluster's first command."`
 	// Events gives consumers each event in its own key's partition. It is off because billing needs the writes.
@@ -46,6 +49,9 @@ type kafkaCommand struct {
 	// Reset gets past a cursor that can no longer be followed. It is off because it skips or repeats writes.
 	// Set it for one start, after a restore or an override, or once the writes are gone. Its gain was not measured. See journal/feed.md.
 	Reset bool `help:"Begin at --after even if there is a cursor, and allow other filters or --quoted than it has. With --until, it begins at the cursor if that is lower."`
+	// Exporters lets several names share a topic. It is off because the first name to export one is its only exporter, so that no reader can
+	// leave a false note there. Set it once, for a standby or a new name. See journal/who-exports-a-topic.md.
+	Exporters []string `placeholder:"NAME" help:"Send nothing, but tell the cluster all the names that export the topic, or have done so. It needs an operator."`
 
 	// TLS, like the flags after it, protects the writes on their way to Kafka. It is off because the brokers must be set up for it.
 	// Set it whenever they are. Neither its gain nor its cost was measured. See journal/feed.md.
@@ -61,11 +67,19 @@ func (*kafkaCommand) Help() string {
 
 	rulebook kafka --brokers kafka1:9092,kafka2:9092 --topic charges --credentials prod/billing
 	rulebook kafka --brokers kafka1:9092,kafka2:9092 --topic notices --events --credentials prod/billing
-	rulebook kafka --brokers localhost:9092 --after now --stats 10s`
+	rulebook kafka --brokers localhost:9092 --after now --stats 10s
+	rulebook kafka --topic charges --exporters billing,standby --credentials prod/operator`
 }
 
 func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
-	if c.Until != 0 && (c.Archive == "" || c.After.now) {
+	switch {
+	case len(c.Exporters) > 0 && len(c.Brokers) > 0:
+		return errors.New("--exporters sends nothing to Kafka: run it once by itself, with --topic and without --brokers")
+	case len(c.Exporters) > 0:
+		return c.nameExporters(ctx, out)
+	case len(c.Brokers) == 0:
+		return errors.New("name some of Kafka's brokers with --brokers HOST:PORT")
+	case c.Until != 0 && (c.Archive == "" || c.After.now):
 		return errors.New("--until reads an archive alone, so it needs --archive, and cannot begin now")
 	}
 	options, err := c.options()
@@ -110,6 +124,25 @@ The writes that the topic lacks are from before a change of history. Send them f
 		return nil
 	}
 	return err
+}
+
+func (c *kafkaCommand) nameExporters(ctx context.Context, out *output) error {
+	for _, name := range c.Exporters {
+		if err := cluster.CheckCallersName(name); err != nil {
+			return fmt.Errorf("--exporters: %w", err)
+		}
+	}
+	operator, _, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	if err := operator.NameExporters(ctx, c.topic(), c.Exporters); err != nil {
+		return err
+	}
+	return out.result(map[string]any{"topic": c.topic(), "exporters": c.Exporters}, func(w io.Writer) {
+		fmt.Fprintf(w, "Topic %s is exported by %s. No other name's notes of it count.\n", c.topic(), strings.Join(c.Exporters, " and "))
+	})
 }
 
 // kafkaAdvice gives the steps of docs/kafka.md to an exporter that the feed has refused.

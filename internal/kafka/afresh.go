@@ -11,10 +11,11 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/client"
 )
 
 // Brokers can lose a topic together with its cursors, and the next run would then look like the first.
-// So the cluster keeps a note of each topic.
+// So the cluster keeps a note of each topic. It takes notes from that topic's exporters alone, and gives them to nobody else.
 
 // noteWithin bounds how long a note holds up the writes.
 const noteWithin = 2 * time.Second
@@ -37,7 +38,7 @@ type note struct {
 }
 
 // parseNote takes what FindTopic gave. A note that cannot be read still shows that there was a topic, and its lines stay whole.
-// Another name may export to a topic of the same name elsewhere, so its later note can only add lifts to this name's.
+// Another exporter may have a topic of the same name elsewhere, so its later note can only add lifts to this name's.
 func parseNote(text string) (own note) {
 	var later note
 	first, second, _ := strings.Cut(text, "\n")
@@ -61,9 +62,18 @@ func (a *attempt) keepNote(ctx context.Context) {
 		return
 	}
 	a.noted = text
-	if a.tryNote(ctx, a.noted); a.unnoted.Load() {
-		a.warnOnce(fmt.Sprintf("the cluster keeps no note of topic %s yet, so a loss of both topics could pass for a first run. That needs format level 5, and a voter within reach", a.Topic))
+	switch err := a.tryNote(ctx, text); {
+	case isStranger(err):
+		a.warnOnce(fmt.Sprintf("it would stop if topic %s lost its cursor: %v", a.Topic, err))
+	case err != nil:
+		a.warnOnce(fmt.Sprintf("the cluster keeps no note of topic %s yet, so a loss of both topics could pass for a first run. That needs a voter within reach", a.Topic))
 	}
+}
+
+// isStranger reports whether the cluster does not know this exporter's name as one of the topic's.
+func isStranger(err error) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return refused && refusal.Code == protocol.NotAnExporter
 }
 
 // beginLift comes before the first lifted record. An exporter that did not know of the lift would send the next write below that one,
@@ -97,16 +107,20 @@ func (a *attempt) noteLift(ctx context.Context, lifted cursor) error {
 	case retryable(err) || ctx.Err() != nil:
 		a.wait(what, err.Error())
 		return errBeginAgain
+	case isStranger(err):
+		return fmt.Errorf("%s, so none of them was sent: %w", what, err)
 	default:
-		return fmt.Errorf("%s: %v\nNone of them was sent. Raise the cluster to format level 5, let the exporter reach a voter, and start it again. "+
+		return fmt.Errorf("%s: %v\nNone of them was sent. Let the exporter reach a voter, and start it again. "+
 			"Or export to a new topic with --after %d --history %s, and have consumers finish this one, and then forget each key's highest order", what, err, a.at.Through, a.at.History)
 	}
 }
 
-func (e *Exporter) tryNote(ctx context.Context, text string) {
+func (e *Exporter) tryNote(ctx context.Context, text string) error {
 	ctx, cancel := context.WithTimeout(ctx, noteWithin)
 	defer cancel()
-	e.unnoted.Store(e.Notes.NoteTopic(ctx, e.Topic, text) != nil)
+	err := e.Notes.NoteTopic(ctx, e.Topic, text)
+	e.unnoted.Store(err != nil)
+	return err
 }
 
 // splitFrom returns form.Split for a topic that has neither a cursor nor a note. It may have been lost whole, and had lines that nobody could note.
@@ -119,12 +133,12 @@ func (e *Exporter) splitFrom(ctx context.Context, justBegun bool) int64 {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askWithin/6)
 	defer cancel()
-	text, keepsNotes, err := e.Notes.FindTopic(ctx, protocol.EarlierTopics)
+	text, _, err := e.Notes.FindTopic(ctx, protocol.EarlierTopics)
 	wholeThrough, _ := strconv.ParseInt(text, 10, 64)
 	switch {
 	case err != nil:
 		return splitUnknown
-	case !keepsNotes, wholeThrough != 0 && (!justBegun || e.Notes.NoteTopic(ctx, "", "") != nil): // The topic's own note must wait for its first cursor.
+	case wholeThrough != 0 && (!justBegun || e.Notes.NoteTopic(ctx, "", "") != nil): // The topic's own note must wait for its first cursor.
 		return 0
 	}
 	return wholeThrough + 1
@@ -156,6 +170,8 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 	case found:
 		t.note = new(parseNote(text))
 	case err == nil:
+	case isStranger(err):
+		return t, fmt.Errorf("topic %s has no cursor, and its notes in the cluster may be false, so nothing was sent: %w", a.Topic, err)
 	case a.Reset: // An operator may have to export from a cluster that has no majority.
 		a.warnOnce(noWordOnTopic + ". If the brokers have lost it, have its consumers go by id until they have caught up, since order may go down")
 		a.unanswered++
@@ -172,7 +188,8 @@ func (a *attempt) findTraces(ctx context.Context) (t traces, err error) {
 
 // beginAfresh refuses a place that may skip writes, in a topic that may only have lost its cursor.
 func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
-	if a.at.Founds = true; t.note != nil {
+	a.at.Founds = true
+	if t.note != nil {
 		a.at.Split, a.at.Lifts = t.note.Split, t.note.Lifts
 	}
 	if t.note != nil && t.hadRecords {
@@ -194,9 +211,9 @@ func (a *attempt) beginAfresh(ctx context.Context, t traces) error {
 		return err
 	}
 	sent := guessCursor(last)
-	if byRelease130 := sent.History != "" && sent.Reset == ""; t.unasked {
+	if t.unasked {
 		a.at.Split = splitUnknown
-	} else if t.note == nil && !byRelease130 {
+	} else if t.note == nil {
 		if a.at.Split = a.splitFrom(ctx, !t.hadRecords); a.at.Split == splitUnknown {
 			return errBeginAgain
 		}
@@ -223,22 +240,18 @@ func (a *attempt) checkStillNew(ctx context.Context) error {
 	return a.lookAgain()
 }
 
-// followSplit has an exporter of whole lines take the form of a new first cursor, and begin again if that splits them.
+// followSplit has an exporter of whole lines take the form of the topic's first cursor, and begin again if that splits them.
 // The brokers have then lost both topics, and another exporter has begun them anew. It splits only what was logged after the loss.
 func (a *attempt) followSplit(ctx context.Context) error {
 	if a.at.Split != 0 {
 		return nil
 	}
-	switch split, err := a.firstSplit(ctx); {
-	case err != nil:
+	split, err := a.firstSplit(ctx)
+	if err != nil || split <= 0 {
 		return err
-	case a.endedSplit == nil:
-		a.endedSplit = &split
-	case split > 0 && split != *a.endedSplit:
-		a.at.Split = split
-		return errBeginAgain
 	}
-	return nil
+	a.at.Split = split
+	return errBeginAgain
 }
 
 // firstSplit returns form.Split of the topic's first cursor, or 0 if there is none.
@@ -271,5 +284,7 @@ func (a *attempt) learnSplit(ctx context.Context) {
 		}
 	case err == nil:
 		a.at.Split = a.splitFrom(ctx, false)
+	case isStranger(err):
+		a.warnOnce(err.Error())
 	}
 }

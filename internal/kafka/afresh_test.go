@@ -92,7 +92,7 @@ func TestALineThatWentWholeIsNotSentAgainInParts(t *testing.T) {
 			t.Errorf("record %s holds %s", header(r, "id"), r.Value)
 		}
 	}
-	// Where the cluster keeps no notes, a topic that looks new may have been lost whole.
+	// With no cluster to ask, a topic that looks new may have been lost whole.
 	must(t, b.runThrough(9, source, func(e *Exporter) { e.Topic = "unnoted" }))
 	must(t, b.runThrough(9, source, notebook{}.use, func(e *Exporter) { e.Topic = "fresh" }))
 	for topic, want := range map[string]int64{"unnoted": 1, "fresh": 2} {

@@ -39,7 +39,7 @@ type cursor struct {
 // A series is the header of that name.
 type series struct {
 	cursor
-	// LiftedIn is the history of a cursor that has lifts. Its mark then has none, so that release 1.3.0, which would send lower orders, refuses it.
+	// LiftedIn is where release 1.4.0 saves the history of a cursor that has lifts. Its mark then has none.
 	LiftedIn string `json:"lifted_in,omitempty"`
 }
 
@@ -76,13 +76,9 @@ func (c cursor) key(topic string) []byte {
 
 func (a *attempt) saveCursor(ctx context.Context) error {
 	a.at.Seen = a.seen
-	mark, rest := a.at.Mark, series{cursor: a.at}
-	if len(a.at.Lifts) > 0 {
-		mark.History, rest.LiftedIn = "", mark.History
-	}
-	text, _ := json.Marshal(rest) // plain data cannot fail
+	text, _ := json.Marshal(a.at) // plain data cannot fail
 	headers := []kgo.RecordHeader{{Key: spreadHeader, Value: []byte(strconv.Itoa(a.spread))}, {Key: seriesHeader, Value: text}}
-	r := &kgo.Record{Topic: a.cursorTopic(), Key: a.at.key(a.Topic), Value: mark.AppendLine(nil), Headers: headers}
+	r := &kgo.Record{Topic: a.cursorTopic(), Key: a.at.key(a.Topic), Value: a.at.Mark.AppendLine(nil), Headers: headers}
 	if err := a.produce(ctx, []*kgo.Record{r}); err != nil {
 		return err
 	}
@@ -189,11 +185,9 @@ func (a *attempt) findPlace(ctx context.Context) error {
 		return a.reset(ctx, saved)
 	}
 	a.Log.Info("resuming from the topic's cursor", "after", saved.Through, "history", saved.History)
-	if saved.Flags = a.flags(); saved.Reset == "" { // Release 1.3.0 has saved it, and may have dropped a name.
+	saved.Flags = a.flags()
+	if saved.Reset == "" { // It was saved before release 1.4.0.
 		saved.Reset, saved.Joins = a.at.Reset, []join{{"", saved.History, saved.Through, saved.Through}}
-		if _, err := a.recoverLifts(ctx, &saved.form); err != nil {
-			return err
-		}
 	}
 	a.at, a.began = saved, saved
 	return nil
@@ -220,6 +214,9 @@ func (a *attempt) spans(ctx context.Context, topic string) (map[int32]span, erro
 	spans := map[int32]span{}
 	for partition, end := range ends[topic] {
 		spans[partition] = span{starts[topic][partition].Offset, end.Offset}
+	}
+	if len(spans) == 0 || len(spans) != len(starts[topic]) {
+		return nil, fromBrokers("they left out a partition when asked where topic %s ends", topic)
 	}
 	return spans, nil
 }

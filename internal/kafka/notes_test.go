@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"iter"
 	"strings"
@@ -16,15 +15,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
 )
-
-// unraised is a cluster below level 5.
-type unraised struct{}
-
-func (unraised) NoteTopic(context.Context, string, string) error {
-	return &client.Error{Code: protocol.WrongLevel, Message: "that needs format level 5"}
-}
-
-func (unraised) FindTopic(context.Context, string) (string, bool, error) { return "", false, nil }
 
 func using(notes Notes) func(*Exporter) { return func(e *Exporter) { e.Notes = notes } }
 
@@ -96,30 +86,6 @@ func TestARunningExporterTakesTheFormOfATopicThatWasBegunAgain(t *testing.T) {
 	}
 }
 
-func TestNoExporterGoesBackToASplitThatRelease130HasEnded(t *testing.T) {
-	b, notes := newRig(t), notebook{protocol.EarlierTopics: fmt.Sprint(began.UnixNano())}
-	steps := []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}
-	writes := []feed.Write{write(1, 1), write(2, 2), {Index: 3, Time: began.Add(time.Hour), Steps: steps}}
-	source := feedOf("h", writes)
-	must(t, b.runThrough(1, source, notes.use))
-	b.sendAsRelease130(part("h", writes[1]))
-	must(t, b.runThrough(3, source, notes.use, func(e *Exporter) {
-		read, failed := e.Source, false
-		e.Source = func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
-			if failed {
-				return read(ctx, q)
-			}
-			failed = true
-			return func(yield func(client.FeedPart, error) bool) {
-				yield(client.FeedPart{}, fromBrokers("the connection is lost"))
-			}
-		}
-	}))
-	if n := b.length("charges"); header(b.records(n)[n-1], "id") != "h:3" {
-		t.Error("a line that may have gone whole was split")
-	}
-}
-
 // lagging has lost a write of second 60.
 func (b *rig) lagging(notes Notes) func(*Exporter) {
 	must(b.t, b.runThrough(1, feedOf("old", []feed.Write{write(1, 60)}), using(notes)))
@@ -127,26 +93,22 @@ func (b *rig) lagging(notes Notes) func(*Exporter) {
 }
 
 func TestOrderRisesThoughBothTopicsAreLostWhileTimeLags(t *testing.T) {
-	for name, cannotNote := range map[string]Notes{"below level 5": unraised{}, "through an observer": observed{notebook{}}} {
-		t.Run(name, func(t *testing.T) {
-			b, notes := newRig(t), notebook{}
-			later := b.lagging(cannotNote)
-			err := b.runThrough(1, later, resetTo(0), using(cannotNote))
-			if err == nil || !strings.Contains(err.Error(), "Raise the cluster to format level 5") || b.length("charges") != 1 {
-				t.Fatalf("with no note of the lift, the topic has %d records, and it ended with %v", b.length("charges"), err)
-			}
-			must(t, b.runThrough(1, later, notes.use))
-			b.wantBooked("old:1 new:1")
-			before := header(b.records(2)[1], "order")
-			b.loseBothTopics()
-			if err := b.runThrough(2, later, using(&lateNotebook{notes, 1000})); err == nil || b.length("charges") != 0 {
-				t.Fatalf("without the cluster's word, the topic has %d records, and it ended with %v", b.length("charges"), err)
-			}
-			must(t, b.runThrough(2, later, using(&lateNotebook{notes, mostSilences})))
-			if records := b.records(2); header(records[0], "order") != before || header(records[1], "order") <= before {
-				t.Errorf("after %s came %s and %s", before, header(records[0], "order"), header(records[1], "order"))
-			}
-		})
+	b, notes, cannotNote := newRig(t), notebook{}, observed{notebook{}}
+	later := b.lagging(cannotNote)
+	err := b.runThrough(1, later, resetTo(0), using(cannotNote))
+	if err == nil || !strings.Contains(err.Error(), "Let the exporter reach a voter") || b.length("charges") != 1 {
+		t.Fatalf("with no note of the lift, the topic has %d records, and it ended with %v", b.length("charges"), err)
+	}
+	must(t, b.runThrough(1, later, notes.use))
+	b.wantBooked("old:1 new:1")
+	before := header(b.records(2)[1], "order")
+	b.loseBothTopics()
+	if err := b.runThrough(2, later, using(&lateNotebook{notes, 1000})); err == nil || b.length("charges") != 0 {
+		t.Fatalf("without the cluster's word, the topic has %d records, and it ended with %v", b.length("charges"), err)
+	}
+	must(t, b.runThrough(2, later, using(&lateNotebook{notes, mostSilences})))
+	if records := b.records(2); header(records[0], "order") != before || header(records[1], "order") <= before {
+		t.Errorf("after %s came %s and %s", before, header(records[0], "order"), header(records[1], "order"))
 	}
 }
 
@@ -183,31 +145,47 @@ func TestALiftWaitsForItsNote(t *testing.T) {
 	}
 }
 
-// Release 1.3.0 takes no cursor whose value has no history.
-func TestRelease130CannotFollowALiftedCursor(t *testing.T) {
+// Release 1.4.0 keeps the history of such a cursor in its header.
+func TestALiftedCursorOfRelease140IsFollowed(t *testing.T) {
 	b := newRig(t)
 	later := b.lagging(nil)
-	last := func() (mark feed.Mark) {
-		var r *kgo.Record
-		for consumer := b.client(kgo.ConsumeTopics("charges.cursor")); r == nil || int(r.Offset) < b.length("charges.cursor")-1; {
-			for r = range consumer.PollFetches(t.Context()).RecordsAll() {
-			}
+	must(t, b.runThrough(1, later, resetTo(0)))
+	n := b.length("charges.cursor")
+	var last *kgo.Record
+	for consumer := b.client(kgo.ConsumeTopics("charges.cursor")); last == nil || int(last.Offset) < n-1; {
+		for last = range consumer.PollFetches(t.Context()).RecordsAll() {
 		}
-		must(t, json.Unmarshal(r.Value, &mark))
-		return mark
 	}
-	if last().History != "old" {
-		t.Errorf("before any lift, the cursor is %+v", last())
-	}
-	must(t, b.runThrough(1, later, resetTo(0), func(e *Exporter) {
-		e.OnDelivered = func(*client.FeedPart, time.Duration) {
-			if last().History != "" {
-				t.Errorf("beside a lifted record, the cursor is %+v", last())
-			}
-		}
-	}))
+	stored := strings.Replace(header(last, seriesHeader), "{", `{"lifted_in":"new",`, 1)
+	old := &kgo.Record{Topic: last.Topic, Key: last.Key, Value: []byte(`{"through":1}`), Headers: []kgo.RecordHeader{{Key: seriesHeader, Value: []byte(stored)}}}
+	must(t, b.client().ProduceSync(t.Context(), old).FirstErr())
 	must(t, b.runThrough(2, later))
 	b.wantBooked("old:1 new:1 new:2")
+}
+
+// stranger is the cluster, to a name that does not export the topic.
+type stranger struct{}
+
+var errStranger = &client.Error{Code: protocol.NotAnExporter, Message: "have an operator name the exporters"}
+
+func (stranger) NoteTopic(context.Context, string, string) error { return errStranger }
+
+func (stranger) FindTopic(context.Context, string) (string, bool, error) {
+	return "", false, errStranger
+}
+
+func TestAStrangerFollowsTheCursorButNeitherLiftsNorBeginsATopic(t *testing.T) {
+	b := newRig(t)
+	later := b.lagging(notebook{})
+	must(t, b.runThrough(2, feedOf("old", []feed.Write{write(2, 61)}), using(stranger{})))
+	if err := b.runThrough(1, later, resetTo(0), using(stranger{})); !isStranger(err) {
+		t.Errorf("before a lift, it ended with %v", err)
+	}
+	must(t, b.broker.DeleteTopic("charges.cursor"))
+	if err := b.runThrough(1, later, resetTo(0), using(stranger{})); !isStranger(err) {
+		t.Errorf("with no cursor, it ended with %v", err)
+	}
+	b.wantBooked("old:1 old:2")
 }
 
 func TestOrderRisesThoughTheCursorIsLostBeforeTheReset(t *testing.T) {

@@ -143,12 +143,10 @@ func lastOffsets(spans map[int32]span) map[int32]int64 {
 	return last
 }
 
-// findDoubt returns nil if the topic has no write after an index, or cannot be searched.
+// findDoubt returns nil if the topic has no write after an index, or the exporter may not read it.
 func (a *attempt) findDoubt(ctx context.Context, saved cursor, after uint64) (*doubt, error) {
-	searching, cancel := context.WithTimeout(ctx, askWithin/2)
-	defer cancel()
-	edges, highest, err := a.searchAfter(searching, saved, after)
-	if errors.Is(err, kerr.TopicAuthorizationFailed) || err != nil && searching.Err() != nil && ctx.Err() == nil {
+	edges, highest, err := a.searchAfter(ctx, saved, after)
+	if errors.Is(err, kerr.TopicAuthorizationFailed) {
 		a.Log.Warn("it cannot search the topic, so the new history's writes may have a lower order than the lost ones", "cause", err)
 		return nil, nil
 	} else if err != nil {

@@ -208,7 +208,7 @@ func TestNoKeptWriteThatRelease130SentIsLifted(t *testing.T) {
 	}
 }
 
-// Below level 5, the cluster has no note of a lift.
+// The cluster has no note of the lift, as after an override that loses it.
 func TestOrderRisesThoughTheCursorIsLostWhileTimeLags(t *testing.T) {
 	later := feedOf("new", []feed.Write{write(1, 2), write(2, 3)})
 	for name, goOn := range map[string]func(*rig) error{
@@ -219,10 +219,6 @@ func TestOrderRisesThoughTheCursorIsLostWhileTimeLags(t *testing.T) {
 		"the reset is repeated": func(b *rig) error {
 			b.sendAsRelease130(client.FeedPart{Mark: feed.Mark{Through: 1, History: "old"}})
 			return b.runThrough(2, later, resetTo(0))
-		},
-		"release 1.3.0 replaces it": func(b *rig) error {
-			b.sendAsRelease130(client.FeedPart{Mark: feed.Mark{Through: 1, History: "new"}})
-			return b.runThrough(2, later)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -43,7 +43,7 @@ func (a *attempt) prepare(ctx context.Context) error {
 			a.at = a.given
 			return err
 		}
-		a.prepared, a.endedSplit = true, nil
+		a.prepared = true
 	}
 	if err := a.followSplit(ctx); err != nil {
 		return err
@@ -102,12 +102,15 @@ func (a *attempt) inspect(ctx context.Context) error {
 	if err := cmp.Or(err, topics.Error()); err != nil {
 		return fromBrokers("looking for topics %s and %s: %w", a.Topic, a.cursorTopic(), err)
 	}
+	partitions := topics[a.Topic].Partitions
+	if len(partitions) == 0 || len(topics[a.cursorTopic()].Partitions) == 0 {
+		return fromBrokers("they list no partition of topic %s, or of %s", a.Topic, a.cursorTopic())
+	}
 	if n := len(topics[a.cursorTopic()].Partitions); n != 1 {
 		return fmt.Errorf("topic %s has %d partitions, and must have one, with cleanup.policy=compact", a.cursorTopic(), n)
 	}
-	partitions := topics[a.Topic].Partitions
-	if !a.prepared || 0 < len(partitions) && len(partitions) < a.spread { // Only a topic that was lost whole can have shrunk.
-		a.spread = max(len(partitions), 1)
+	if !a.prepared || len(partitions) < a.spread { // Only a topic that was lost whole can have shrunk.
+		a.spread = len(partitions)
 	}
 	writes, err := a.settings(ctx, a.Topic)
 	if err != nil {

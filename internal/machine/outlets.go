@@ -1,8 +1,10 @@
 package machine
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/table"
@@ -10,7 +12,7 @@ import (
 )
 
 // An outlet is a place outside the cluster to which its log or its feed is copied. One that has been lost whole
-// looks like a new one, so the state remembers each. The machine itself never reads them.
+// looks like a new one, so the state remembers each. The rules never see them.
 
 const (
 	// MaxOutletBytes bounds the texts of one.
@@ -27,6 +29,7 @@ const (
 	Archive        OutletKind = iota + 1
 	RetiredArchive            // which replaces every archive that was noted there
 	Topic                     // of Kafka
+	Exporters                 // of a topic. Its note has their names, with commas between them
 )
 
 // An Outlet is one name's word on a place.
@@ -39,8 +42,48 @@ type Outlet struct {
 }
 
 // Outlets returns those in a place, oldest first.
-func (c *Catalog) Outlets(kind OutletKind, place string) (found []Outlet) {
-	for _, o := range c.upgrades.outlets.list {
+func (c *Catalog) Outlets(kind OutletKind, place string) []Outlet {
+	return c.upgrades.outlets.in(kind, place)
+}
+
+// TopicNotes returns the notes of a topic's exporters, oldest first. It fails for a name that is not known to be one of them.
+func (c *Catalog) TopicNotes(topic, name string) ([]Outlet, error) {
+	return c.upgrades.topicNotes(topic, name)
+}
+
+// topicNotes guards against a false note, which could have writes booked twice. To ignore a true one could lose writes, and the two look alike.
+// So a topic belongs to the first name that notes it, and to that name's successors, until an operator names its exporters.
+// If several names noted it before that was the rule, it belongs to none.
+func (u *upgrades) topicNotes(topic, name string) ([]Outlet, error) {
+	notes := u.outlets.in(Topic, topic)
+	isProbe := topic == "" // by which any exporter learns that it reaches a voter
+	if isProbe || !release.TopicsKeepTheirExporters.At(u.level) {
+		return notes, nil
+	}
+	stem := func(name string) string { return string(u.stemOf([]byte(name))) }
+	var exporters []string
+	if named := u.outlets.in(Exporters, topic); len(named) > 0 {
+		for listed := range strings.SplitSeq(named[0].Note, ",") {
+			exporters = append(exporters, stem(listed))
+		}
+		if slices.Contains(exporters, stem(name)) {
+			return slices.DeleteFunc(notes, func(o Outlet) bool { return !slices.Contains(exporters, stem(o.By)) }), nil
+		}
+	} else {
+		for _, o := range notes {
+			exporters = append(exporters, stem(o.By))
+		}
+	}
+	others := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(exporters))), func(other string) bool { return other == stem(name) })
+	if len(others) == 0 {
+		return notes, nil
+	}
+	return nil, fmt.Errorf("%s is not known to share topic %s with %s. Have an operator run `rulebook kafka --topic %[2]s --exporters %[4]s,%[5]s`, "+
+		"leaving out any name that has never exported it", name, topic, strings.Join(others, " and "), strings.Join(others, ","), stem(name))
+}
+
+func (all outlets) in(kind OutletKind, place string) (found []Outlet) {
+	for _, o := range all.list {
 		if o.Kind == kind && o.Place == place {
 			found = append(found, o)
 		}
@@ -50,8 +93,11 @@ func (c *Catalog) Outlets(kind OutletKind, place string) (found []Outlet) {
 
 // replaces leaves an archive with another id, since two machines may have folders of one name.
 func (o Outlet) replaces(other Outlet) bool {
-	if o.Kind == RetiredArchive {
-		return o.Place == other.Place && other.Kind != Topic
+	switch o.Kind {
+	case RetiredArchive:
+		return o.Place == other.Place && (other.Kind == Archive || other.Kind == RetiredArchive)
+	case Exporters:
+		return o.Place == other.Place && other.Kind == Exporters
 	}
 	return o.Place == other.Place && o.Kind == other.Kind && o.By == other.By && (o.Kind == Topic || o.Note == other.Note)
 }
@@ -112,8 +158,13 @@ func (m *Machine) noteOutlet(c *Command) {
 		m.refuse(protocol.WrongLevel, "archives and topics are noted only from format level %d on, and the cluster is at level %d", release.Outlets, u.level)
 		return
 	}
-	if o.Kind < Archive || o.Kind > Topic || len(o.Place)+len(o.Note) > MaxOutletBytes {
+	known := Archive <= o.Kind && o.Kind <= Topic || o.Kind == Exporters && release.TopicsKeepTheirExporters.At(u.level)
+	if !known || len(o.Place)+len(o.Note) > MaxOutletBytes {
 		m.refuse(protocol.BadArguments, "an outlet needs a known kind, and takes at most %d bytes", MaxOutletBytes)
+		return
+	}
+	if _, err := u.topicNotes(o.Place, o.By); err != nil && o.Kind == Topic {
+		m.refuse(protocol.NotAnExporter, "%v", err)
 		return
 	}
 	list, own, hadArchive := []Outlet{o}, 1, false

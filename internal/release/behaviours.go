@@ -202,3 +202,9 @@ const (
 	// ProbationOutlastsUpgrades takes a version that has not passed its probation for no measure of the next, and tries it again if it returns.
 	ProbationOutlastsUpgrades Behaviour = 5
 )
+
+// Level 6: topics.
+const (
+	// TopicsKeepTheirExporters takes notes of a Kafka topic only from its first exporter, or from those that an operator names. Before, any reader's count.
+	TopicsKeepTheirExporters Behaviour = 6
+)

@@ -40,6 +40,7 @@ func TestANameHearsOfAnothersLaterNote(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, true, "a")
 	c.Admit(t, "standby", cluster.Grant{Reads: []cluster.Topic{cluster.Feed}})
+	must(t, clientAs(t, c, "operator").NameExporters(t.Context(), "charges", []string{"standby", "operator"}))
 	must(t, clientAs(t, c, "standby").NoteTopic(t.Context(), "charges", "earlier"))
 	must(t, clientAs(t, c, "operator").NoteTopic(t.Context(), "charges", "later"))
 	for name, want := range map[string]string{"standby": "earlier\nlater", "operator": "later"} {

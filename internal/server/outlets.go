@@ -15,12 +15,14 @@ import (
 )
 
 var outletKinds = map[api.OutletKind]struct {
-	kind machine.OutletKind
-	need need
+	kind  machine.OutletKind
+	need  need
+	since release.Behaviour
 }{
-	api.OutletKind_OUTLET_KIND_ARCHIVE:         {machine.Archive, needArchiver},
-	api.OutletKind_OUTLET_KIND_RETIRED_ARCHIVE: {machine.RetiredArchive, needOperator},
-	api.OutletKind_OUTLET_KIND_TOPIC:           {machine.Topic, needFeed},
+	api.OutletKind_OUTLET_KIND_ARCHIVE:         {machine.Archive, needArchiver, release.Outlets},
+	api.OutletKind_OUTLET_KIND_RETIRED_ARCHIVE: {machine.RetiredArchive, needOperator, release.Outlets},
+	api.OutletKind_OUTLET_KIND_TOPIC:           {machine.Topic, needFeed, release.Outlets},
+	api.OutletKind_OUTLET_KIND_EXPORTERS:       {machine.Exporters, needOperator, release.TopicsKeepTheirExporters},
 }
 
 func (s *service) Outlet(ctx context.Context, r *api.OutletRequest) (*api.OutletReply, error) {
@@ -34,7 +36,7 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 		return nil, refusal
 	}
 	o := machine.Outlet{Kind: of.kind, Place: r.Place, Note: r.GetNote(), By: connOf(ctx).member.Name}
-	if o.Kind != machine.Topic {
+	if o.Kind == machine.Archive || o.Kind == machine.RetiredArchive {
 		o.Place = replica.ArchivePlace(s.book.File().ID, clip(r.Place, archiveNameBytes))
 	}
 	catalog := s.backend.Catalog()
@@ -47,11 +49,13 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 		return s.findOutlet(ctx, o)
 	case catalog == nil:
 		return nil, &api.Refusal{Code: api.CodeJoining, Message: "the replica has no state yet: use another", Retryable: true}
-	case !release.Outlets.At(catalog.Level): // A voter of an earlier release would halt at the command.
-		return nil, refuse(protocol.WrongLevel, "that needs format level %d, and the cluster is at level %d", release.Outlets, catalog.Level)
+	case !of.since.At(catalog.Level): // A voter of an earlier release would halt at the command.
+		return nil, refuse(protocol.WrongLevel, "that needs format level %d, and the cluster is at level %d", of.since, catalog.Level)
 	}
+	// The machine decides on a note that this replica would refuse, since its state may be out of date.
+	notes, _ := notesFor(catalog, o)
 	same := func(held machine.Outlet) bool { return held.By == o.By && held.Note == o.Note }
-	if o.Kind != machine.RetiredArchive && slices.ContainsFunc(catalog.Outlets(o.Kind, o.Place), same) {
+	if isRoutine := o.Kind == machine.Archive || o.Kind == machine.Topic; isRoutine && slices.ContainsFunc(notes, same) {
 		return &api.OutletReply{Found: true}, nil
 	}
 	if refusal := s.mayChange(); refusal != nil {
@@ -62,6 +66,14 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 		return nil, refusal
 	}
 	return &api.OutletReply{Found: bytes.Equal(receipt.Reply, []byte{1})}, nil
+}
+
+// notesFor returns those that count for a sender.
+func notesFor(catalog *machine.Catalog, o machine.Outlet) ([]machine.Outlet, error) {
+	if o.Kind == machine.Topic {
+		return catalog.TopicNotes(o.Place, o.By)
+	}
+	return catalog.Outlets(o.Kind, o.Place), nil
 }
 
 func (s *service) findOutlet(ctx context.Context, o machine.Outlet) (*api.OutletReply, *api.Refusal) {
@@ -79,7 +91,10 @@ func (s *service) findOutlet(ctx context.Context, o machine.Outlet) (*api.Outlet
 		}
 		return &api.OutletReply{Found: release.Outlets.At(catalog.Level), Note: strconv.FormatInt(now, 10)}, nil
 	}
-	held := catalog.Outlets(o.Kind, o.Place)
+	held, err := notesFor(catalog, o)
+	if err != nil {
+		return nil, refuse(protocol.NotAnExporter, "%v", err)
+	}
 	if len(held) == 0 {
 		return new(api.OutletReply), nil
 	}
