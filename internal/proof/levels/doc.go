@@ -10,7 +10,10 @@
 //	repairs/      at level 4, an archive and a backup of another cluster, whose job and migration were repaired half way
 //	probation.backup, job.backup
 //	              at level 5, snapshots in a probation whose shadow is behind, and in a job that has been repaired
+//	probations/, rewrite/
+//	              at level 5, the disks of two more clusters, with a backup at each stage of a probation
 //
+// The commit of release 1.4.0 wrote those last two. The rest of level 5 is from 13 commits before it, and that release replays it alike.
 // The archives of the earlier levels are in cmd/rulebook/testdata/stored.
 //
 // The tests fail if this binary reads, runs, hashes or writes any of it in another way. The cure is never to

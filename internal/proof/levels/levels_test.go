@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/rogpeppe/go-internal/testscript"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
@@ -70,14 +71,18 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// record runs the level's script on a real cluster, which leaves its files in $FIXTURES.
 func (f fixtures) record(t *testing.T) {
-	check(t, os.Mkdir(f.dir, 0o755)) // which fails for a level that has been recorded
-	if !t.Run("record", func(t *testing.T) { f.runScript(t, "level") }) {
+	f.recordLog(t, "level")
+	check(t, os.WriteFile(f.path("packets.txt"), []byte(packets(t, f.level)), 0o644))
+}
+
+// recordLog runs a script on a real cluster, which leaves its files in $FIXTURES.
+func (f fixtures) recordLog(t *testing.T, script string) {
+	check(t, os.Mkdir(f.dir, 0o755)) // which fails for what has been recorded
+	if !t.Run("record", func(t *testing.T) { f.runScript(t, script) }) {
 		t.FailNow()
 	}
 	check(t, os.WriteFile(f.path("digests.txt"), []byte(f.replay(t)), 0o644))
-	check(t, os.WriteFile(f.path("packets.txt"), []byte(packets(t, f.level)), 0o644))
 }
 
 func (f fixtures) verify(t *testing.T) {
@@ -134,7 +139,7 @@ func (f fixtures) replay(t *testing.T) string {
 	entries, err := disk.Entries(snapshot.Meta.Index+1, saved.Last+1, math.MaxUint64)
 	check(t, err)
 	for _, e := range entries {
-		batch, before := consensus.Batch{Position: consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}, Data: e.GetData()}, state.Index()
+		batch, before := batchOf(e), state.Index()
 		if consensus.IsRoll(batch.Data) {
 			describeRoll(t, &text, consensus.PackedRoll(batch.Data))
 		}
@@ -162,6 +167,10 @@ func (f fixtures) replay(t *testing.T) string {
 		t.Errorf("the log never leads to the state in %s", path)
 	}
 	return text.String()
+}
+
+func batchOf(e *raftpb.Entry) consensus.Batch {
+	return consensus.Batch{Position: consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}, Data: e.GetData()}
 }
 
 func describeRoll(t *testing.T, text io.Writer, packed consensus.PackedRoll) {
