@@ -54,12 +54,10 @@ func (c *Client) Jobs(ctx context.Context) ([]Job, error) {
 // Job returns the latest run with an id, which is a retry if there has been one. It is linearizable.
 func (c *Client) Job(ctx context.Context, id string) (job Job, found bool, err error) {
 	some, err := listSome[status.JobList](ctx, c, api.RulebookClient.Jobs, &api.ListRequest{JobId: id})
-	for _, j := range some.Jobs { // A replica of release 1.3.0 lists them all.
-		if j.ID == id {
-			job, found = j, true
-		}
+	if len(some.Jobs) == 0 {
+		return job, false, err
 	}
-	return job, found, err
+	return some.Jobs[len(some.Jobs)-1], true, err
 }
 
 type lister func(api.RulebookClient, context.Context, *api.ListRequest, ...grpc.CallOption) (*api.ListReply, error)

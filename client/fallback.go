@@ -39,7 +39,7 @@ func (u *upgrade) checkFallback(ctx context.Context, active uint32) error {
 	return u.client.checkStopped(ctx, u.Module, next)
 }
 
-// describeStaged returns nil if the replica has not compiled the module, or is of release 1.3.0.
+// describeStaged returns nil if the replica has not compiled the module.
 func (u *upgrade) describeStaged(ctx context.Context) (*Description, error) {
 	state, err := u.look(ctx)
 	if encoded := state.GetStaged().GetDescription(); len(encoded) > 0 {

@@ -32,7 +32,6 @@ func (c *Client) Position(ctx context.Context, sequence ID) (at Position, err er
 }
 
 // Begun returns the places in a list of those sequences that have begun. It takes from 1 to api.MaxSequences.
-// A replica of a release before 1.4.0 names none.
 func (c *Client) Begun(ctx context.Context, sequences []ID) (places []uint32, err error) {
 	request := new(api.PositionRequest)
 	for _, id := range sequences {
@@ -47,7 +46,7 @@ func (c *Client) Begun(ctx context.Context, sequences []ID) (places []uint32, er
 }
 
 // Claim ties an id, which must be no sequence's, to a hash for at least thirty days. It is not ok if the id is tied to another.
-// That takes as much room as a sequence. Below format level 5 nothing is remembered, so every claim is ok.
+// That takes as much room as a sequence.
 func (c *Client) Claim(ctx context.Context, id ID, hash uint64) (ok bool, until time.Time, err error) {
 	request := &api.PositionRequest{Id: id[:], Claim: max(hash, 2)}
 	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {

@@ -18,7 +18,6 @@ import (
 const (
 	migrationPoll = 100 * time.Millisecond
 	namedKeys     = 10
-	keepingLevel  = 4 // the first format level at which old rows can be kept
 )
 
 // CodeRecordsStuck is the code of an upgrade that ends, or cannot begin, because
@@ -152,7 +151,7 @@ func (u *upgrade) begin(ctx context.Context) error {
 	if u.Size == 0 {
 		return &Error{Code: api.CodeBadRequest, Message: "the module is empty"}
 	}
-	if o := &u.options; o.KeepOld || o.KeepIfRoom && o.Repair {
+	if o := &u.options; !o.KeepOld && o.KeepIfRoom && o.Repair {
 		if err := u.settleKeeping(ctx); err != nil {
 			return err
 		}
@@ -162,7 +161,6 @@ func (u *upgrade) begin(ctx context.Context) error {
 }
 
 // settleKeeping has a repair go on keeping what its migration keeps, unless it is told otherwise.
-// It cannot leave the level to the replica. One of release 1.2.0 would skip the field, and rewrite the records with nothing kept.
 func (u *upgrade) settleKeeping(ctx context.Context) error {
 	if _, err := u.client.LatestIndex(ctx); err != nil { // after which its status is not stale
 		return err
@@ -171,25 +169,8 @@ func (u *upgrade) settleKeeping(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.options.KeepOld = u.options.KeepOld || keepsOldRows(&own)
-	if !u.options.KeepOld || own.Level >= keepingLevel {
-		return nil
-	}
-	message := fmt.Sprintf("keeping the old rows needs format level %d, and the cluster is at level %d; raise it first with `rulebook level --raise %[1]d`", keepingLevel, own.Level)
-	return &Error{Code: protocol.WrongLevel, Message: message}
-}
-
-// keepsOldRows reports whether the running migration does. A replica of release 1.3.0 does not say, but it lists the table that holds them.
-func keepsOldRows(own *status.Status) bool {
-	m := own.Migration
-	if m == nil || own.Release != "1.3.0" {
-		return m != nil && m.KeepsOld
-	}
-	converted := strings.Split(strings.TrimPrefix(cmp.Or(m.Doing, fmt.Sprint("record to layout ", m.To)), "migrating "), ", ")
-	return slices.ContainsFunc(own.Tables, func(t status.Table) bool {
-		name, _, _ := strings.Cut(t.Name, "@")
-		return t.State == status.Kept && slices.Contains(converted, fmt.Sprint(name, " to layout ", t.Layout+1))
-	})
+	u.options.KeepOld = own.Migration != nil && own.Migration.KeepsOld
+	return nil
 }
 
 func (u *upgrade) run(ctx context.Context) error {
@@ -265,7 +246,7 @@ func (u *upgrade) voids(s *api.Schedule) bool {
 	return awaits(s, u.options.Replaces) && s.Module != u.Module && u.options.At.IsZero() && !u.astray
 }
 
-// awaits reports whether a schedule is still to replace a version. Below format level 5 only the client keeps it from being voided.
+// awaits reports whether a schedule is still to replace a version.
 func awaits(s *api.Schedule, version uint32) bool {
 	return s != nil && s.Lapsed == "" && s.Replaces == version
 }

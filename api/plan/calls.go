@@ -61,7 +61,6 @@ func (p *Plan) judgeMemory() {
 func (p *Plan) judgeWrites() {
 	w := p.Commands.Writes
 	if w == nil {
-		p.warn("the replicas that rehearsed are of release 1.2.0, which does not compare writes or declines, or look inside lists. Rehearse again once they are upgraded")
 		return
 	}
 	if w.Compared < p.Commands.Replayed {

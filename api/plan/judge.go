@@ -21,13 +21,10 @@ const (
 
 // Judge makes one plan out of several replicas' accounts of the same rehearsal.
 func Judge(accounts []*Plan) *Plan {
-	p := *slices.MaxFunc(accounts, func(a, b *Plan) int { return a.detail() - b.detail() })
+	p := *accounts[0]
 	p.Replicas, p.Blocks, p.Warnings = nil, []Block{}, []string{}
 	for _, a := range accounts {
-		for _, r := range a.Replicas {
-			r.earlier = !a.NamesUntried
-			p.Replicas = append(p.Replicas, r)
-		}
+		p.Replicas = append(p.Replicas, a.Replicas...)
 		// A busy machine only ever adds time, so the quickest is the nearest to the truth.
 		p.Commands.Old.Microseconds = min(p.Commands.Old.Microseconds, a.Commands.Old.Microseconds)
 		p.Commands.New.Microseconds = min(p.Commands.New.Microseconds, a.Commands.New.Microseconds)
@@ -52,17 +49,6 @@ func Judge(accounts []*Plan) *Plan {
 	p.judgeVersions()
 	p.Outcome = p.outcome()
 	return &p
-}
-
-// detail ranks an account by how much its release reports.
-func (p *Plan) detail() int {
-	switch {
-	case p.Commands.Writes == nil:
-		return 0
-	case !p.NamesUntried:
-		return 1
-	}
-	return 2
 }
 
 func (p *Plan) outcome() Outcome {
@@ -132,29 +118,16 @@ func (p *Plan) judgeAgreement() {
 	if !slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Interpreted != nil }) {
 		p.warn("no replica checked a sample in the interpreter")
 	}
-	// Releases differ in how far they follow a key that is behind with its timers.
-	earlier := slices.DeleteFunc(slices.Clone(p.Replicas), func(r Replica) bool { return !r.earlier })
-	later := slices.DeleteFunc(slices.Clone(p.Replicas), func(r Replica) bool { return r.earlier })
-	p.judgeDigests(earlier)
-	p.judgeDigests(later)
-	if len(earlier) > 0 && len(later) > 0 && (earlier[0].Digest != later[0].Digest || earlier[0].WritesDigest != later[0].WritesDigest) {
-		p.warn("%s and %s are of different releases, and their results differ. Rehearse again once all are upgraded", earlier[0].Name, later[0].Name)
+	if p.compareDigests(func(r Replica) protocol.Digest { return r.Digest }) {
+		p.compareDigests(func(r Replica) protocol.Digest { return r.WritesDigest })
 	}
 }
 
-func (p *Plan) judgeDigests(replicas []Replica) {
-	if !p.compareDigests(replicas, func(r Replica) protocol.Digest { return r.Digest }) {
-		return
-	}
-	withWrites := slices.DeleteFunc(slices.Clone(replicas), func(r Replica) bool { return r.WritesDigest == protocol.Digest{} })
-	p.compareDigests(withWrites, func(r Replica) protocol.Digest { return r.WritesDigest })
-}
-
-// compareDigests blocks unless some replicas all give the same digest.
-func (p *Plan) compareDigests(replicas []Replica, of func(Replica) protocol.Digest) (agreed bool) {
+// compareDigests blocks unless the replicas all give the same digest.
+func (p *Plan) compareDigests(of func(Replica) protocol.Digest) (agreed bool) {
 	var said []string
 	var digests []protocol.Digest
-	for _, r := range replicas {
+	for _, r := range p.Replicas {
 		said = append(said, fmt.Sprintf("%s got %.8s", r.Name, of(r)))
 		digests = append(digests, of(r))
 	}

@@ -58,7 +58,6 @@ func TestATimerThatIsDueAtOnceBlocksThoughItIsNotListed(t *testing.T) {
 	}
 }
 
-// A replica of release 1.3.0 does not list the tables that a rewrite converts.
 func TestNoOldRowKeepsATimer(t *testing.T) {
 	p := Plan{KeepOld: true, Records: Records{Converts: true, Fields: []Field{{Name: "timer:renew", Kind: Kept, Changed: 1, Emptied: 1}}}}
 	if p.Guard(Safeguards{}); p.Outcome != Blocked {

@@ -32,7 +32,7 @@ type Plan struct {
 	// Voids is the scheduled upgrade that could no longer happen, since it is to replace the active version.
 	Voids *Schedule `json:"voids,omitempty"`
 
-	// NamesUntried says that the plan lists all that was not tried, as release 1.3.0 does not.
+	// NamesUntried says that the plan lists all that was not tried. It is always set, since release 1.4.0 compares no digests without it.
 	NamesUntried bool `json:"names_untried,omitempty"`
 
 	// Index and Time are those of the state that was rehearsed on.
@@ -105,7 +105,7 @@ type Records struct {
 	// Fields are those that a conversion adds, removes or changes, the most often emptied first.
 	Fields     []Field `json:"fields"`
 	MoreFields int     `json:"more_fields,omitempty"` // left out of a long list
-	// OnlyFilled names the rows and timers among them that change only where there was none. Release 1.3.0 does not list them.
+	// OnlyFilled names the rows and timers among them that change only where there was none.
 	OnlyFilled []string `json:"only_filled,omitempty"`
 	// DueAtOnce names the timers that were unset or still to come for some key, and are due within a minute of its conversion.
 	DueAtOnce []string `json:"due_at_once,omitempty"`
@@ -120,7 +120,7 @@ type Records struct {
 	MayShed bool `json:"may_shed,omitempty"`
 	// RoomToKeep says that the old rows could be kept, and would leave half of every limit free.
 	RoomToKeep bool `json:"room_to_keep,omitempty"`
-	// Tables are those whose layouts change. Release 1.3.0 does not list them.
+	// Tables are those whose layouts change.
 	Tables []string `json:"tables,omitempty"`
 	// Events counts those that converting the sample emits, by name.
 	Events map[string]uint64 `json:"events,omitempty"`
@@ -194,8 +194,7 @@ type Commands struct {
 	FirstIndex uint64   `json:"first_index"`
 	LastIndex  uint64   `json:"last_index"`
 	Methods    []Method `json:"methods"` // by name
-	// Writes is nil if only replicas of release 1.2.0 rehearsed. They also leave out the methods' moves and declines, and the next four fields.
-	Writes *Writes `json:"writes,omitempty"`
+	Writes     *Writes  `json:"writes,omitempty"`
 
 	// Remembered is the number of calls that the replicas had. Forgotten says that the active version may have run others before those.
 	Remembered int  `json:"remembered"`
@@ -204,7 +203,7 @@ type Commands struct {
 	Swamped bool `json:"swamped,omitempty"`
 	// Unreached are the methods that only the calls beyond the replay's limit name.
 	Unreached []string `json:"unreached,omitempty"`
-	// Uncalled are the methods of another module that no remembered call names. Release 1.3.0 does not list them.
+	// Uncalled are the methods of another module that no remembered call names.
 	Uncalled []string `json:"uncalled,omitempty"`
 
 	PerSecond float64 `json:"per_second"` // the present traffic
@@ -319,11 +318,9 @@ type Replica struct {
 	Name string `json:"name"`
 	// Digest sums up every answer, write, conversion and share.
 	Digest protocol.Digest `json:"digest"`
-	// WritesDigest sums up the comparison of the writes. Release 1.2.0 gives none.
+	// WritesDigest sums up the comparison of the writes.
 	WritesDigest protocol.Digest `json:"writes_digest,omitzero"`
 	Interpreted  *Interpreted    `json:"interpreted,omitempty"`
-
-	earlier bool // its account is of release 1.3.0, or before
 }
 
 // Interpreted is the sample that a replica also ran in the interpreter.

@@ -23,6 +23,7 @@ type Disk struct {
 	Unarchived int64 `json:"unarchived_bytes,omitempty"`
 	Promised   int64 `json:"promised_bytes,omitempty"`
 	// Lenient says that the room for that, and for overwrites, only raises the alarm, as it does below format level 5.
+	// No replica of this release serves there. It reports this so that a raise can be held up: see StopsAtRaise.
 	Lenient bool `json:"lenient,omitempty"`
 	// Unpromised says the same of the former alone: an archive began without this voter, which has not had that room since.
 	Unpromised bool `json:"unpromised,omitempty"`
@@ -150,6 +151,15 @@ func (d Disk) binding() Disk {
 
 // ForNewRecords returns by how much the state may grow until new records are refused. It may be negative.
 func (d Disk) ForNewRecords() int64 { return d.binding().besidePrecautions() }
+
+// Raised returns the disk as it is from format level 5 on.
+func (d Disk) Raised() Disk {
+	d.Lenient = false
+	return d
+}
+
+// StopsAtRaise reports whether the disk takes new records now, and would not from that level on.
+func (d Disk) StopsAtRaise() bool { return d.ForNewRecords() > 0 && d.Raised().ForNewRecords() <= 0 }
 
 func (d Disk) besidePrecautions() int64 {
 	return min(d.spareBesidePromise(diskFull), d.spareUncompressed(uncompressedFull)) / 2

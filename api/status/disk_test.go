@@ -130,3 +130,15 @@ func TestPrecautionsRefuseNothingUntilTheyBind(t *testing.T) {
 		}
 	}
 }
+
+func TestARaiseIsHeldUpIfItWouldStopNewRecords(t *testing.T) {
+	for _, c := range []struct {
+		snapshot, uncompressed int64
+		stops                  bool
+	}{{gib, 2 * gib, false}, {gib, 6 * gib, true}, {4 * gib, 6 * gib, false}} { // The last refuses them already.
+		d := Disk{Total: 10 * gib, Free: 10*gib - c.snapshot, Snapshot: c.snapshot, Uncompressed: c.uncompressed, Lenient: true}
+		if d.StopsAtRaise() != c.stops {
+			t.Errorf("%+v stops: %v", d, d.StopsAtRaise())
+		}
+	}
+}

@@ -57,8 +57,6 @@ type Timers struct {
 	Modules int `json:"-"`
 	// RepairNeeded says that a repair was rolled back before all the timers that it took over had run.
 	RepairNeeded bool `json:"repair_needed,omitempty"`
-	// RepairReorders says which steps a repair would now put out of order, so that it is refused. It is empty from format level 5 on.
-	RepairReorders string `json:"repair_reorders,omitempty"`
 }
 
 // TimersHeld explains why only a repair is taken while Timers.RepairNeeded holds.

@@ -136,8 +136,6 @@ type Status struct {
 	Authorities []string `json:"authorities,omitempty"`
 	// Revoked are the names that it turns away, and would after a restart.
 	Revoked []string `json:"revoked,omitempty"`
-	// OldClients are the names that are connected by a Go client which cannot call rules with parts.
-	OldClients []string `json:"old_clients,omitempty"`
 	// RemovedWithKeys are the voters that were removed since the credentials were last rotated. After three, no other can be.
 	RemovedWithKeys []string `json:"removed_with_keys,omitempty"`
 	// Unremovable are the voters whose removal must wait for a rotation even sooner, since with those they were once a majority.

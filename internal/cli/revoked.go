@@ -63,7 +63,7 @@ func (t *target) handOverRevoked(ctx context.Context, out *output, connection *c
 	_ = t.noteRevoked(revoked...) // for a later override, if this one fails. Credentials may be kept where nothing can be written
 	for _, m := range members.voters().where(member.votes) {
 		if err := connection.RevokeFirst(ctx, m.Name, revoked); err != nil {
-			out.say("Warning: %s did not take the revoked names, as no release before 1.4.0 does: %v\n"+
+			out.say("Warning: %s did not take the revoked names: %v\n"+
 				"If it leads, they are revoked only once the cluster serves, so check `rulebook versions` for an upgrade of theirs.", m.Name, err)
 		}
 	}

@@ -114,7 +114,7 @@ func warnOfDroppedRepair(ctx context.Context, cluster *client.Client, o client.O
 	d, _, err := cluster.Describe(ctx, o.Fallback.Number)
 	if err == nil && d.HasParts() {
 		out.say("Version %d is a repair. After a rollback, any steps that it took over and has yet to run wait for another repair, and calls on their keys are refused. "+
-			"At format level 4 they keep its code. Later timers run that of version %d.", versions[at].Number, o.Fallback.Number)
+			"Later timers run the code of version %d.", versions[at].Number, o.Fallback.Number)
 	}
 	return err
 }

@@ -88,14 +88,6 @@ func (c *upgradeCommand) nextModule(ctx context.Context, cluster *client.Client)
 	} else if d, err = describeModule(module); err != nil {
 		return nil, nil, err
 	}
-	if d.MentionsParts() && !active.description.MentionsParts() && !c.Force {
-		if err := c.checkOldClients(ctx); err != nil {
-			return nil, nil, err
-		}
-	}
-	if d.MentionsParts() && !hasHadParts(ctx, cluster, active.number) {
-		warnings = append(warnings, "these are the first rules with parts, which a Go client of release 1.2.0 or earlier cannot call. Rebuild every program that uses one first")
-	}
 	if len(d.Sheets) > 0 && c.Replaces > active.number {
 		return nil, nil, fmt.Errorf("version %d is still to come, so its sheets cannot carry over: run this again once it is active", c.Replaces)
 	}
@@ -104,16 +96,6 @@ func (c *upgradeCommand) nextModule(ctx context.Context, cluster *client.Client)
 	}
 	module, more, err := c.fill(module, d, active.Set)
 	return module, append(warnings, more...), err
-}
-
-// hasHadParts only decides a warning, so a version that cannot be described counts as having none.
-func hasHadParts(ctx context.Context, cluster *client.Client, active uint32) bool {
-	for version := active; version > 0; version-- {
-		if d, _, err := cluster.Describe(ctx, version); err != nil || d.MentionsParts() {
-			return err == nil
-		}
-	}
-	return false
 }
 
 // Validate is called by the parser.

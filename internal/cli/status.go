@@ -68,7 +68,7 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 }
 
 // outage is nil if the disks have room, and a member serves, or hears from a voter that does. None can without a majority.
-// One that has withdrawn hears nothing, whatever release 1.2.0 says of its peers.
+// One that has withdrawn hears nothing.
 func (r roster) outage() error {
 	if slices.ContainsFunc(r.serving(), func(m member) bool { return m.Status.Margin != nil && m.Status.Margin.DisksFull }) {
 		return errors.New("every call is refused, since the voters' disks are full. Do what the alarms say")

@@ -62,7 +62,6 @@ func (c *Catalog) DescribeTimers(contents *Contents, now int64) *status.Timers {
 	all := &status.Timers{Paused: c.TimersPaused, LagSeconds: time.Duration(now - min(contents.Earliest, now)).Seconds(), Timers: []status.Timer{}}
 	all.Modules = c.timerModules(contents.Oldest)
 	all.RepairNeeded = c.anyTimerHeld(contents)
-	all.RepairReorders = c.repairReorders(contents, now)
 	for id := range c.Timers {
 		all.Timers = append(all.Timers, c.countTimers(uint8(id), contents))
 	}

@@ -123,8 +123,6 @@ func (s *meeting) show(what string, keys []string) (lines []string) {
 	switch what {
 	case "bytes":
 		return []string{fmt.Sprint(usage.Bytes)}
-	case "reorders":
-		return []string{cmp.Or(s.timers().RepairReorders, "none")}
 	case "held":
 		return []string{fmt.Sprint(s.timers().RepairNeeded)}
 	case "probation":

@@ -3,7 +3,6 @@ package rehearsal
 import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/release"
 )
 
 // keptRowBytes bounds what an entry needs to hold one more row, beside the row itself.
@@ -26,7 +25,7 @@ func (j *job) room(growth int64) plan.Quota {
 func (j *job) couldKeep() bool {
 	command := j.command
 	command.KeepOld = true
-	if !release.KeptRowsCountApart.At(j.catalog.Level) || j.check(command) != nil {
+	if j.check(command) != nil {
 		return false
 	}
 	keeping, err := j.catalog.Suppose(command, nil, j.next.Description(), j.scene.Time())

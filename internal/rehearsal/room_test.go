@@ -14,8 +14,7 @@ func TestOldRowsAreKeptUnaskedOnlyWithAmpleRoom(t *testing.T) {
 		prepare func(*ledger)
 		want    bool
 	}{
-		"room":    {func(*ledger) {}, true},
-		"level 4": {func(*ledger) {}, false},
+		"room": {func(*ledger) {}, true},
 		"small disks": {func(l *ledger) {
 			l.apply(machine.Command{Kind: machine.SetCeiling, Ceiling: machine.Ceiling{NewRecords: 3 * l.Usage().Quotas(&l.Catalog().Limits)[0].Used}})
 		}, false},
@@ -24,9 +23,7 @@ func TestOldRowsAreKeptUnaskedOnlyWithAmpleRoom(t *testing.T) {
 		}, true},
 	} {
 		l := subscribers(t, day, "north", "south")
-		if name != "level 4" {
-			l.apply(machine.Command{Kind: machine.RaiseLevel, Level: uint32(release.KeptRowsCountApart)})
-		}
+		l.apply(machine.Command{Kind: machine.RaiseLevel, Level: release.LowestServed})
 		c.prepare(l)
 		if r := l.rehearse(t, "split", Request{}).Records; r.RoomToKeep != c.want || strings.Join(r.Tables, " ") != "record" {
 			t.Errorf("with %s, it says %+v", name, r)

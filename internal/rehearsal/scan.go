@@ -9,7 +9,6 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine/table"
-	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -121,7 +120,7 @@ func (j *job) read(ctx context.Context, stripes int, work, inOrder chan<- *chunk
 	defer j.scene.Close()
 	k, sent, timed, repairs := new(chunk), 0, 0, j.repairsConversion()
 	send := func() {
-		k.forecasts = sent < forecastChunks || timed < forecastKeys && release.RehearsalsFollowFurther.At(j.catalog.Level)
+		k.forecasts = sent < forecastChunks || timed < forecastKeys
 		k.done, sent = make(chan struct{}), sent+1
 		for _, r := range k.records {
 			timed += oneIf(hasTimers(r) || j.plan.Records.Converts) // which may set some

@@ -26,22 +26,18 @@ func TestAMethodThatNoCallUsedIsNoPass(t *testing.T) {
 	}
 }
 
-func TestTimersThatWereLeftOutAreNoPass(t *testing.T) {
+func TestTheTimersOfLargeKeysAreAllFollowed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it needs 40 MB of records")
 	}
 	const keys = 1000
-	for _, level := range []int{int(release.Entries), release.Highest} {
-		l := emptyLedger(t, machine.Genesis{Module: plansModule("v1"), Level: level}, machine.Options{}, 1<<20)
-		for i := range keys {
-			l.apply(l.call("open", `{"account": "%d", "count": 1, "region": %q, "in": %d}`, i, strings.Repeat("x", 40_000), 20*day))
-		}
-		l.memory.Forget(l.Machine)
-		p := l.rehearse(t, "v1", Request{})
-		all, warned := p.Timers.Keys == keys, strings.Contains(findings(p), "were left out")
-		if all == warned || all != (level == release.Highest) {
-			t.Errorf("at level %d, it followed %d keys, and says %s", level, p.Timers.Keys, findings(p))
-		}
+	l := emptyLedger(t, machine.Genesis{Module: plansModule("v1"), Level: release.Highest}, machine.Options{}, 1<<20)
+	for i := range keys {
+		l.apply(l.call("open", `{"account": "%d", "count": 1, "region": %q, "in": %d}`, i, strings.Repeat("x", 40_000), 20*day))
+	}
+	l.memory.Forget(l.Machine)
+	if p := l.rehearse(t, "v1", Request{}); p.Timers.Keys != keys || strings.Contains(findings(p), "were left out") {
+		t.Errorf("it followed %d keys, and says %s", p.Timers.Keys, findings(p))
 	}
 }
 
@@ -73,15 +69,12 @@ func TestARepairsPlanKnowsThatAStuckRecordWasDeleted(t *testing.T) {
 	wantText(t, fmt.Sprint(m.Calls, m.WereOK, m.Differ), "1 1 0")
 }
 
-// Another release follows keys that are catching up less far, so its digest may differ.
-func TestOnlyReplicasOfOneReleaseMustAgree(t *testing.T) {
-	for _, sameRelease := range []bool{false, true} {
-		l := purses(t, "set ada 7")
-		a, b := l.account(t, "testdata/purse/first"), l.account(t, "testdata/purse/first")
-		b.NamesUntried, b.Replicas[0].Digest = sameRelease, protocol.Digest{1}
-		if p := plan.Judge([]*plan.Plan{a, b}); (p.Outcome == plan.Blocked) != sameRelease || p.Outcome == plan.Passed {
-			t.Errorf("of one release: %v, and got %s", sameRelease, findings(p))
-		}
+func TestReplicasThatDisagreeBlockARehearsal(t *testing.T) {
+	l := purses(t, "set ada 7")
+	a, b := l.account(t, "testdata/purse/first"), l.account(t, "testdata/purse/first")
+	b.Replicas[0].Digest = protocol.Digest{1}
+	if got := findings(plan.Judge([]*plan.Plan{a, b})); !strings.HasPrefix(got, "blocked\ndisagreement") {
+		t.Errorf("got %s", got)
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/rehearsal/past"
-	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -27,7 +26,6 @@ type world struct {
 	earlier      *machine.Settler // ends the running pass before the next rules come; nil if there is no need
 	activated    int64
 	usesStuck    bool // a call may replace or delete an entry that the running pass has left stuck
-	catchesUp    bool // a call is tried until its keys have caught up, as the real one was
 	stretch      *past.Stretch
 
 	records map[string]table.Record // those touched so far
@@ -56,8 +54,7 @@ func (j *job) newWorld(rules *sandbox.Program, next bool, stretch *past.Stretch)
 	w := &world{runner: j.newRunner(), course: j.course(rules, next), activated: j.activated, stretch: stretch, records: map[string]table.Record{}, writes: xxh3.New()}
 	w.calls, w.steps = w.settler(w.course), w.settler(w.course)
 	w.calls.Watch(w.note)
-	w.catchesUp = release.RehearsalsFollowFurther.At(j.catalog.Level)
-	w.usesStuck = w.catchesUp && !j.changesLayouts()
+	w.usesStuck = !j.changesLayouts()
 	if next && j.catalog.Migration != nil && !j.request.Repair {
 		w.earlier = w.settler(j.course(j.active, false))
 	}
@@ -186,10 +183,10 @@ func (w *world) load(key string) (r table.Record, refusal string, err error) {
 	return settled.Record, refusalOf(&settled), err
 }
 
-// settleForCall catches up only while the replay has fuel left.
+// settleForCall tries until the keys have caught up, as the real call did, but only while the replay has fuel left.
 func (w *world) settleForCall(s *machine.Settler, r table.Record, time int64) (machine.Settled, error) {
 	settled, err := w.settle(s, r, time)
-	for err == nil && settled.CatchingUp && w.catchesUp && w.fuel < replayFuel {
+	for err == nil && settled.CatchingUp && w.fuel < replayFuel {
 		if err = w.pace(); err == nil {
 			settled, err = w.settle(s, settled.Record, time)
 		}

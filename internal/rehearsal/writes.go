@@ -69,7 +69,7 @@ func effects(totals []string, flows []plan.Flow) []plan.Effect {
 	return all
 }
 
-// writesDigest sums up what the lockstep found. It is apart from the other digest, which release 1.2.0 must match.
+// writesDigest sums up what the lockstep found.
 func (j *job) writesDigest() protocol.Digest {
 	sum, c := xxh3.New(), &j.plan.Commands
 	fmt.Fprintln(sum, c.Writes.Compared, c.Writes.Differ)

@@ -44,48 +44,44 @@ func findings(p *plan.Plan) string {
 
 func TestWhatARehearsalFinds(t *testing.T) {
 	for name, c := range map[string]struct {
-		next       string
-		calls      []string
-		want       []string
-		overlooked bool // by a caller of release 1.2.0
+		next  string
+		calls []string
+		want  []string
 	}{
-		"nothing": {"faulty", []string{"set ada 7", "check ada 1"}, []string{"passed"}, false},
+		"nothing": {"faulty", []string{"set ada 7", "check ada 1"}, []string{"passed"}},
 		"a hundred times the amount, with the same answers": {"faulty", []string{"add ada 7", "add bo 1", "set cy 2"}, []string{
 			"warned", "2 of 3 calls would leave other records than they did", `the calls would move the total "money" by +802, where they moved it by +10`,
-		}, true},
+		}},
 		"a wrong amount that a later call covers up": {"faulty", []string{"add ada 7", "set ada 0"}, []string{
 			"warned", "1 of 2 calls would leave other records than they did", `2 calls would move the total "money" by other amounts, though by 0 in all as before`,
-		}, true},
-		"a field that no total counts": {"faulty", []string{"give ada 7"}, []string{"warned", "1 of 1 call would leave other records than they did"}, true},
+		}},
+		"a field that no total counts": {"faulty", []string{"give ada 7"}, []string{"warned", "1 of 1 call would leave other records than they did"}},
 		"a few new declines": {"faulty", []string{"set ada 7", "check ada 1", "check ada 7"}, []string{
 			"warned", "1 of 2 calls of check would newly be declined", "1 of 3 calls would get another answer",
-		}, false},
+		}},
 		"most calls declined": {"faulty", []string{"set ada 7", "check ada 1", "check ada 6", "check ada 7"}, []string{
 			"blocked", "method_broken: of 3 calls of check, 2 would newly be declined, and 0 would newly fail (no_funds)", "2 of 4 calls would get another answer",
-		}, true},
+		}},
 		"every call declined that was not already": {"faulty", append(slices.Repeat([]string{"check ada 0"}, 20), slices.Repeat([]string{"check ada 1"}, 30)...), []string{
 			"blocked", "method_broken: of 50 calls of check, 20 would newly be declined, and 0 would newly fail (no_funds)", "20 of 50 calls would get another answer",
 			"1 of 50 calls would leave other records than they did", // the first makes the purse
-		}, true},
+		}},
 		"a method that is gone": {"fewer", []string{"check ada 0"}, []string{
 			"blocked", "method_broken: of 1 call of check, 0 would newly be declined, and 1 would newly fail (unknown_method)",
 			"1 of 1 command would newly fail. A command that fails changes nothing", "1 of 1 call would leave other records than they did",
-		}, true},
-		"the same money in another layout": {"finer", []string{"set ada 7", "set ada 9"}, []string{"passed"}, false},
+		}},
+		"the same money in another layout": {"finer", []string{"set ada 7", "set ada 9"}, []string{"passed"}},
 		"the old unit in another layout": {"finer", []string{"set ada 7", "add ada 20"}, []string{
 			"warned", "1 of 2 calls would leave other records than they did", `the calls would move the total "money" by +9, where they moved it by +27`,
-		}, true},
+		}},
 		"a field emptied inside a list, and forgotten calls": {"finer", []string{"give ada 7", "forget", "set bo 1"}, []string{
 			"warned", `the conversion empties the field "vouchers[].worth" in 1 of 2 keys`, "the replicas remember only the last 1 of the active version's calls",
-		}, false},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			account := purses(t, c.calls...).account(t, "testdata/purse/"+c.next)
 			if got, want := findings(plan.Judge([]*plan.Plan{account})), strings.Join(c.want, "\n"); got != want {
 				t.Errorf("got:\n%s\nwant:\n%s", got, want)
-			}
-			if got := plan.Overlooked(account); (got != "") != c.overlooked {
-				t.Errorf("an earlier caller would overlook %q", got)
 			}
 		})
 	}
@@ -116,7 +112,7 @@ func TestAnUpgradeThatVoidsAScheduleIsBlocked(t *testing.T) {
 	l := purses(t, "set ada 7")
 	l.apply(machine.Command{Kind: machine.Activate, Module: l.stageModule(moduleIn("testdata/purse/finer")), Replaces: 1, At: l.Time() + int64(time.Hour)})
 	account := l.account(t, "testdata/purse/faulty")
-	if got := findings(plan.Judge([]*plan.Plan{account})); !strings.HasPrefix(got, "blocked\nschedule_voided: purse v2 is scheduled for ") || plan.Overlooked(account) == "" {
+	if got := findings(plan.Judge([]*plan.Plan{account})); !strings.HasPrefix(got, "blocked\nschedule_voided: purse v2 is scheduled for ") {
 		t.Errorf("for other rules, got %s", got)
 	}
 	if got := findings(plan.Judge([]*plan.Plan{l.account(t, "testdata/purse/finer")})); got != "passed" {
@@ -124,21 +120,12 @@ func TestAnUpgradeThatVoidsAScheduleIsBlocked(t *testing.T) {
 	}
 }
 
-// Release 1.2.0 gives the same digest, and nothing about writes.
-func TestAnEarlierReplicaNeitherForksNorPassesARehearsal(t *testing.T) {
+func TestReplicasThatCompareWritesDifferentlyBlockARehearsal(t *testing.T) {
 	l := purses(t, "add ada 7")
-	later, earlier := l.account(t, "testdata/purse/faulty"), l.account(t, "testdata/purse/faulty")
-	later.Replicas[0].Digest = earlier.Replicas[0].Digest // They were at two indexes.
-	earlier.Commands = plan.Commands{Replayed: 1, Methods: []plan.Method{{Name: "add", Calls: 1}}}
-	earlier.Replicas[0].WritesDigest = [16]byte{}
-	if got, want := findings(plan.Judge([]*plan.Plan{earlier, later})), findings(plan.Judge([]*plan.Plan{later})); got != want {
-		t.Errorf("together they find %s", got)
-	}
-	if got := findings(plan.Judge([]*plan.Plan{earlier, earlier})); !strings.HasPrefix(got, "warned\nthe replicas that rehearsed are of release 1.2.0") {
-		t.Errorf("alone it finds %s", got)
-	}
-	earlier.Replicas[0].WritesDigest[0] = 1
-	if got := findings(plan.Judge([]*plan.Plan{later, earlier})); !strings.HasPrefix(got, "blocked\ndisagreement") {
+	a, b := l.account(t, "testdata/purse/faulty"), l.account(t, "testdata/purse/faulty")
+	a.Replicas[0].Digest = b.Replicas[0].Digest // They were at two indexes.
+	b.Replicas[0].WritesDigest[0]++
+	if got := findings(plan.Judge([]*plan.Plan{a, b})); !strings.HasPrefix(got, "blocked\ndisagreement") {
 		t.Errorf("replicas that compare the writes differently find %s", got)
 	}
 }

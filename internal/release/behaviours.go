@@ -190,9 +190,6 @@ const (
 
 // Level 5: upgrades.
 const (
-	// RehearsalsFollowFurther has a replay's calls catch up and use stuck keys as real ones do, and a forecast count keys and not bytes.
-	// Before, a rehearsal's digest must be that of release 1.3.0.
-	RehearsalsFollowFurther Behaviour = 5
 	// WithdrawnVotesAreAwaited has an activation wait for a voter that is compiling again. Before, that voter counts as incapable.
 	WithdrawnVotesAreAwaited Behaviour = 5
 	// SchedulesAreSpared refuses an activation or a rollback that would void a schedule, unless the command says that it may.

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
@@ -14,25 +16,85 @@ import (
 // but refuse callers until the leader has raised the level, with the same command that an operator would send.
 // So the raise falls at one index, wherever each disk's log ended. journal/old-levels-are-read-and-not-served.md has the options.
 
+const (
+	// stopover is the level to which the leader goes first. That raise stops no call, so only an earlier release holds it up.
+	// From there an operator can set any list of relays, or go back to the previous release.
+	stopover = release.LowestServed - 1
+	// musterFor is how long the leader waits there, so that it hears of the observers and the disks that start with it.
+	musterFor = 3 * time.Second
+)
+
 // outdated reports whether the released state is of a level that this binary only reads.
 func (r *Replica) outdated() bool {
 	c := r.Catalog()
 	return c != nil && c.Level < release.LowestServed
 }
 
-// awaitingRaise refuses every command while the state is outdated. Not even a ping passes, since a client stays with a replica that answers its pings.
-func (r *Replica) awaitingRaise() *Unserved {
-	if !r.outdated() {
+// A hold is something that keeps an outdated cluster from raising itself. The zero value is none.
+type hold struct {
+	why    string       // and what to do about it
+	remedy machine.Kind // the operator's command that ends it, if hasRemedy
+	// hasRemedy is false while an earlier release may be serving. Not even a ping passes then, since a client stays with a replica that answers its pings.
+	hasRemedy bool
+}
+
+// holdOnRaise is for a replica whose state is outdated.
+func (r *Replica) holdOnRaise() hold {
+	raise := fmt.Sprintf("`rulebook level --raise %d`", release.LowestServed)
+	if earlier := r.earlierReleases(); earlier != nil {
+		return hold{why: fmt.Sprintf("It changes nothing while an earlier release runs on %s. Raise the level first: with rulebook %s on the replicas, run %s",
+			strings.Join(earlier, ", "), release.Previous, raise)}
+	}
+	c := r.Catalog()
+	if c.Level < stopover {
+		return hold{}
+	}
+	if len(c.Relays) == 0 && r.hasObservers() {
+		why := "It waits, since the observers may pass on any call, and from that level on only those that are listed. List them with `rulebook relays`"
+		return hold{why, machine.SetRelays, true}
+	}
+	for _, d := range r.tightDisks() {
+		if d.StopsAtRaise() {
+			why := fmt.Sprintf("It waits, since voter %s would have new records refused from that level on: %s. To serve without that room, run %s",
+				r.roster.Name(d.voter), d.Raised().Alarm(), raise)
+			return hold{why, machine.RaiseLevel, true}
+		}
+	}
+	return hold{}
+}
+
+// admits lets through the remedy, and the plain ping with which an operator's command begins.
+func (h hold) admits(encoded []byte) bool {
+	var c machine.Command
+	if !h.hasRemedy || c.Parse(encoded) != nil {
+		return false
+	}
+	return c.Kind == h.remedy || c.Kind == machine.Ping && c.ID == machine.ID{}
+}
+
+// awaitingRaise refuses commands while the state is outdated.
+func (r *Replica) awaitingRaise(command []byte) *Unserved {
+	if !r.outdated() || r.holdOnRaise().admits(command) {
 		return nil
 	}
-	what := fmt.Sprintf("is at format level %d, and rulebook %s serves from level %d on. ", r.Catalog().Level, release.Version, release.LowestServed)
-	advice := fmt.Sprintf("with rulebook %s on the replicas, run `rulebook level --raise %d`", release.Previous, release.LowestServed)
-	if earlier := r.earlierReleases(); earlier != nil {
-		what += fmt.Sprintf("It changes nothing while an earlier release runs on %s. Raise the level first: %s", strings.Join(earlier, ", "), advice)
-	} else {
-		what += "A leader of this release raises it. Under an earlier one, raise it yourself: " + advice
+	return r.outdatedRefusal()
+}
+
+func (r *Replica) outdatedRefusal() *Unserved {
+	why := r.holdOnRaise().why
+	if why == "" {
+		why = "Its leader is about to raise the level"
 	}
-	return r.unserved(protocol.Joining, what)
+	return r.unserved(protocol.Joining, fmt.Sprintf("is at format level %d, and rulebook %s serves from level %d on. %s",
+		r.Catalog().Level, release.Version, release.LowestServed, why))
+}
+
+// outdatedAlarm is empty unless the raise needs an operator.
+func (r *Replica) outdatedAlarm() string {
+	if !r.serving() || !r.outdated() || r.holdOnRaise().why == "" {
+		return ""
+	}
+	return r.outdatedRefusal().Message
 }
 
 // awaitingOldSchedule refuses a call that could run the old version after the time of a schedule which waits behind a migration.
@@ -55,20 +117,54 @@ func (r *Replica) earlierReleases() (names []string) {
 	return names
 }
 
-// raiseOutdated is the leader's part. It waits until it has released a batch of its own term, and so knows the latest state.
-// A raise that is ordered twice changes nothing the second time.
+// hasObservers reports whether this replica, or a member in reach, feeds any.
+func (r *Replica) hasObservers() bool {
+	for _, p := range r.roster.Following() {
+		if p.Report.Feeds {
+			return true
+		}
+	}
+	return !r.feeder.Idle()
+}
+
+// tightDisks returns those of this voter, and of the others in reach.
+func (r *Replica) tightDisks() (tight []voterDisk) {
+	if r.Self != 0 && r.roster.VotesHere() {
+		tight = append(tight, voterDisk{r.tightDisk(), r.Self})
+	}
+	for voter, p := range r.roster.InReach() {
+		tight = append(tight, voterDisk{p.Report.Disk, voter})
+	}
+	return slices.DeleteFunc(tight, func(d voterDisk) bool { return d.Total == 0 })
+}
+
+// raiseOutdated is the leader's part. A raise that is ordered twice changes nothing the second time.
 func (r *voting) raiseOutdated() {
-	if !r.outdated() || !r.raft.Leads() || !r.serving() || r.applier.Shown().Term != r.raft.Term() || r.earlierReleases() != nil {
+	if !r.outdated() {
 		return
+	}
+	now, from := r.loop.Elapsed(), r.Catalog().Level
+	if !r.mayRaise() || from < stopover {
+		r.mustered = now + musterFor
+	}
+	if !r.mayRaise() || now < r.nextRaise || from == stopover && now < r.mustered {
+		return
+	}
+	r.nextRaise = now + nudgeEvery
+	to := max(from+1, stopover)
+	r.Log.Warn("raising the format level, since this release does not serve at it", "from", from, "to", to)
+	raise := machine.Command{Kind: machine.RaiseLevel, Level: uint32(to)}
+	r.intake.Admit(raise.Append(nil), func(machine.Receipt, error) {})
+}
+
+// mayRaise waits until the leader has released a batch of its own term, and so knows the latest state.
+func (r *voting) mayRaise() bool {
+	if !r.raft.Leads() || !r.serving() || r.applier.Shown().Term != r.raft.Term() {
+		return false
 	}
 	able := consensus.Set(0).With(r.Self)
 	for voter := range r.roster.InReach() {
 		able = able.With(voter)
 	}
-	if now := r.loop.Elapsed(); now >= r.nextRaise && r.Majority(able) {
-		r.nextRaise = now + nudgeEvery
-		r.Log.Warn("raising the format level, since this release serves at no lower one", "from", r.Catalog().Level, "to", release.LowestServed)
-		raise := machine.Command{Kind: machine.RaiseLevel, Level: release.LowestServed}
-		r.intake.Admit(raise.Append(nil), func(machine.Receipt, error) {})
-	}
+	return r.Majority(able) && r.holdOnRaise().why == ""
 }

@@ -41,7 +41,7 @@ func (r *Replica) Status() status.Status {
 			own.Level = s.Catalog.Level
 		}
 		if own.State == status.Serving && r.outdated() {
-			own.State, own.Reason = status.Joining, r.awaitingRaise().Message
+			own.State, own.Reason = status.Joining, r.outdatedRefusal().Message
 		}
 		own.Version, own.Layouts = s.Catalog.Active().Number, s.Usage.Layouts()
 		// A resolve may have replaced the results that it released in an earlier history.
@@ -151,15 +151,9 @@ func (r *Replica) alarms() []string {
 		alarms = append(alarms, fmt.Sprintf("%d of the records could not be converted; see `rulebook upgrade --repair`", c.Migration.Stuck))
 	}
 	if c := r.Catalog(); c != nil {
-		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c))
-		if r.serving() && r.outdated() && r.earlierReleases() != nil {
-			alarms = append(alarms, r.awaitingRaise().Message)
-		}
+		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c), r.outdatedAlarm())
 		if c.RepairNeeded {
 			alarms = append(alarms, c.DroppedRepair()+". "+status.RepairAdvice)
-		}
-		if len(c.Relays) == 0 && r.Self != 0 && !r.feeder.Idle() {
-			alarms = append(alarms, "it feeds observers, and their keys can call any method in any name; say what they may pass on with `rulebook relays`")
 		}
 	}
 	return slices.DeleteFunc(alarms, func(a string) bool { return a == "" })

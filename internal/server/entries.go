@@ -13,7 +13,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
 )
 
 // This file is the operators' side of tables, timers and jobs.
@@ -113,9 +112,6 @@ func checkJobID(id string) *api.Refusal {
 // jobCommand encodes the arguments for the active version, or for that of the run which the request repeats.
 func jobCommand(catalog *machine.Catalog, r *api.JobRequest) (*machine.Command, *api.Refusal) {
 	if r.Retry {
-		if !release.JobsMarkFailures.At(catalog.Level) {
-			return nil, refuse(protocol.WrongLevel, "only a job that began at format level %d can be retried, and the cluster is at level %d", release.JobsMarkFailures, catalog.Level)
-		}
 		return &machine.Command{Kind: machine.Job, JobID: r.JobId}, nil
 	}
 	v := catalog.Active()

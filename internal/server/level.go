@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -9,7 +8,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server/console"
 )
 
@@ -20,7 +18,7 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 	_, catalog, refusal := s.look(ctx)
 	if refusal == nil && int(r.Level) > catalog.Level {
 		replicas := s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0).Replicas
-		refusal = cmp.Or(checkSupport(int(r.Level), replicas), checkRelays(int(r.Level), catalog, replicas), checkDisks(replicas))
+		refusal = checkSupport(int(r.Level), replicas)
 	}
 	if refusal != nil {
 		return nil, grpcError(refusal)
@@ -54,27 +52,4 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 func LacksLevel(name string, own *status.Status, level int) *api.Refusal {
 	return refuse(protocol.WrongLevel, "replica %s runs rulebook %s, which supports only format %v. Nothing was changed: install a rulebook there that supports level %d",
 		name, own.Release, own.Levels, level)
-}
-
-// checkRelays refuses a raise that would turn away the clients of observers, since only the operator knows what those should pass on.
-func checkRelays(level int, catalog *machine.Catalog, replicas []console.Member) *api.Refusal {
-	feeds := func(r console.Member) bool { return r.Status != nil && r.Status.Role == status.Observer }
-	if len(catalog.Relays) > 0 || !release.RaiseClosesRelays.At(level) || !slices.ContainsFunc(replicas, feeds) {
-		return nil
-	}
-	return refuse(protocol.WrongLevel, "the observers may pass on any call, and from format level %d only those that are listed. Nothing was changed: list them with `rulebook relays`, and try again", release.RaiseClosesRelays)
-}
-
-// checkDisks refuses a raise from which a voter's disk would stop new records.
-func checkDisks(replicas []console.Member) *api.Refusal {
-	for _, r := range replicas {
-		if !r.Voter || r.Status == nil {
-			continue
-		}
-		raised := r.Status.Disk
-		if raised.Lenient = false; raised.ForNewRecords() <= 0 && r.Status.Disk.ForNewRecords() > 0 {
-			return refuse(protocol.WrongLevel, "from format level %d, voter %s would have new records refused. Nothing was changed: %s", release.CeilingTakesPrecautions, r.Name, raised.Alarm())
-		}
-	}
-	return nil
 }

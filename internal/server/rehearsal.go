@@ -4,13 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/plan"
@@ -98,7 +96,7 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	if d.Job != "" {
 		account, err = run(participant, stream, request, participant.DryRun)
 	} else {
-		account, err = s.rehearseModule(participant, stream, request, d.Module, index)
+		account, err = s.rehearseModule(participant, stream, request, d.Module)
 	}
 	if err != nil {
 		return err
@@ -110,7 +108,7 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	return stream.Send(&api.RehearsalReport{Plan: &api.Plan{Json: string(text)}})
 }
 
-func (s *service) rehearseModule(participant *rehearsal.Participant, stream rehearsalStream, request rehearsal.Request, module string, index uint64) (*plan.Plan, error) {
+func (s *service) rehearseModule(participant *rehearsal.Participant, stream rehearsalStream, request rehearsal.Request, module string) (*plan.Plan, error) {
 	var refusal *api.Refusal
 	if request.Module, refusal = parseModule(module); refusal != nil {
 		return nil, refusal
@@ -120,11 +118,6 @@ func (s *service) rehearseModule(participant *rehearsal.Participant, stream rehe
 		return nil, err
 	}
 	account.MustFit(s.backend.Status().Disk)
-	judgesAll := len(metadata.ValueFromIncomingContext(stream.Context(), plan.FormHeader)) > 0
-	if finding := plan.Overlooked(account); !judgesAll && finding != "" {
-		detail := fmt.Sprintf("the rehearsal found what this caller cannot show: %s. Repeat it with a rulebook of release 1.3.0 or later", finding)
-		return nil, &rehearsal.Refused{Receipt: machine.Receipt{Index: index, Outcome: machine.Refused, Reason: api.CodeBadRequest, Detail: detail}}
-	}
 	return account, nil
 }
 

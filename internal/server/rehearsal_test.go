@@ -1,15 +1,11 @@
 package server_test
 
 import (
-	"encoding/json"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/client"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -44,38 +40,4 @@ func TestAReplicaThatMissedAPlanShowsTheLatest(t *testing.T) {
 	cluster.Named("a1").Stop()
 	cluster.Named("b2").Stop()
 	page.want(t, "503...cannot tell", "GET /v1/rehearsal", "")
-}
-
-// A caller of release 1.2.0 judges the account itself, and would let this upgrade through.
-func TestACallerThatWouldOverlookABlockGetsNoAccount(t *testing.T) {
-	cluster := servertest.Start(t, true, "a")
-	config, err := client.Load(filepath.Join(cluster.Dir, "operator"))
-	must(t, err)
-	config.Timeout = 2 * time.Minute
-	operator, err := client.New(config)
-	must(t, err)
-	defer operator.Close()
-	_, err = operator.Call(t.Context(), "old", json.RawMessage(`{"account": "ann", "amount": 1}`), nil)
-	must(t, err)
-	plan, err := operator.Rehearse(t.Context(), servertest.Module(t, "v2"), client.UpgradeOptions{}, nil)
-	must(t, err)
-
-	rpc, cue := api.NewRulebookClient(dial(t, cluster, "operator")), client.NewID()
-	stream, err := rpc.Rehearse(t.Context())
-	must(t, err)
-	must(t, stream.Send(&api.Direction{Cue: cue[:]}))
-	_, err = stream.Recv()
-	must(t, err)
-	_, err = rpc.Cue(t.Context(), &api.CueRequest{Cue: cue[:]})
-	must(t, err)
-	report, err := stream.Recv()
-	must(t, err)
-	must(t, stream.Send(&api.Direction{Module: plan.Next.Module.String(), Replaces: 1, Since: report.Since}))
-	for err == nil && report.Plan == nil {
-		report, err = stream.Recv()
-	}
-	// The index makes it final, so the caller does not go on with the other replicas.
-	if refusal := api.RefusalOf(err); refusal.GetIndex() == 0 || !strings.Contains(refusal.GetMessage(), plan.Blocks[0].Message) {
-		t.Errorf("got %v, %v", report, err)
-	}
 }

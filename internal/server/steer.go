@@ -6,7 +6,6 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
 )
 
 // downloadBytes of a module go in one reply.
@@ -38,7 +37,7 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 	}
 	command := machine.Command{
 		Kind: machine.Activate, Module: module, Replaces: a.Replaces, Repair: a.Repair, KeepOld: a.KeepOld, Rehearsal: a.Rehearsal,
-		At: a.At, VoidsSchedule: a.VoidSchedule && s.sparesSchedules(),
+		At: a.At, VoidsSchedule: a.VoidSchedule,
 	}
 	command.Probation, command.Rises = termsOf(a.Probation)
 	receipt, refusal := s.decide(ctx, command, a.Id, a.Deadline)
@@ -61,14 +60,8 @@ func termsOf(p *api.Probation) (protocol.Terms, machine.Rises) {
 	return terms, machine.UsualRises(terms, p.GetExpectedRises())
 }
 
-// sparesSchedules reports whether a command may say that it voids one. A voter of an earlier release would halt at that.
-func (s *service) sparesSchedules() bool {
-	c := s.backend.Catalog()
-	return c != nil && release.SchedulesAreSpared.At(c.Level)
-}
-
 func (s *service) Rollback(ctx context.Context, r *api.RollbackRequest) (*api.Activated, error) {
-	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.Rollback, Replaces: r.Replaces, VoidsSchedule: r.VoidSchedule && s.sparesSchedules()}, r.Id, r.Deadline)
+	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.Rollback, Replaces: r.Replaces, VoidsSchedule: r.VoidSchedule}, r.Id, r.Deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}

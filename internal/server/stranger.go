@@ -24,7 +24,6 @@ type stranger struct {
 	inside    bool // of that
 	read      int
 	known     bool // its handshake has ended
-	goClient  bool
 }
 
 // newLargeGreetings lets long handshakes take a quarter as much as the budget.

@@ -1,6 +1,6 @@
 # A file of calls that began below level 5 runs again in another spelling
 
-**This bug is open.** It ends thirty days after the raise. It was found by a model's review of an unreleased fix.
+**This is a limit of stored data.** Release 1.5.0 begins no file in that way, and the last one is forgotten thirty days after it ran. It was found by a model's review of an unreleased fix.
 
 **Cause.** Such a file runs under the hash of its text, as in release 1.3.0. The state has that hash and four counts, and nothing of the calls.
 
@@ -14,6 +14,16 @@
 | Refuse a file with as many calls as an earlier sequence | That is tomorrow's file too. And a sequence does not say whether it has finished, so any longer file would be refused as well |
 | Look up the hashes of the usual spellings | Each costs a pass over every new file, and any other spelling would still run twice |
 
-For a file that 1.3.0 began there is no fix, since its other spellings and a new file look alike to the cluster.
+**Two pasts that no program can tell apart.** A cluster at level 4 runs one file of two lines, with no key, and is then backed up.
 
-**Test.** `TestAFileFromBeforeTheRaiseIsKnownInAnotherSpelling`.
+| Past | The file that ran |
+|---|---|
+| A | Add 1 to `ann`, and then 2 to `bo`, with any amount of white space between the fields |
+| B | Add 2 to `bo`, and then 1 to `ann` |
+
+The backup is restored and raised, and somebody sends the calls of A with no white space. After A they are a repeat, and must not run. After B they are a new file, and must run.
+Both backups have the same records, the same index, and one sequence that has run two calls. They differ only in hashes: the sequence's id, which is a SHA-256 of the text, and the digests of the log and the state.
+A program can test a guessed text against such a hash, and learn nothing else from it. A has unboundedly many spellings, so no number of failed guesses rules it out.
+An archive would have the calls, but a cluster need not have one.
+
+**Test.** `batch-of-1.3.0.txtar` shows what can be kept: the same text is known, and a repeat ties a key to its calls.

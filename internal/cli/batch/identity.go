@@ -14,7 +14,6 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -94,10 +93,7 @@ func (r *Run) locate(ctx context.Context) (at client.Position, err error) {
 			return at, err
 		}
 	}
-	// Until the raise, release 1.3.0 may repeat the file, and it knows only the last of those.
-	if release.Claims.At(at.Level) {
-		r.id = first
-	}
+	r.id = first
 	return at, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/members"
 )
 
 // startOutdated starts five voters on disks of a level that is no longer served.
@@ -80,19 +81,28 @@ func TestAnOutdatedClusterRaisesItselfBeforeItServes(t *testing.T) {
 // An earlier release would halt at the raise, and the operator could not go back to it.
 func TestNoRaiseIsOrderedBesideAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	const old = 5
-	startOutdated(t, release.LowestServed-1, 0, func(w *world) {
-		w.censor = func(p *replica.Packet) bool {
-			if kinds["reports"](p) && p.From == old {
-				p.Note.Report.LowestServed = 0
-			}
-			// Here it runs this release, and so would raise the level if it were let stand for election.
-			return p.From != old || p.Raft.GetType() != raftpb.MsgPreVote
+	for _, level := range []int{release.Mended, release.LowestServed - 1} {
+		mustWaitBesideAnEarlierRelease(t, level)
+	}
+}
+
+// doctorReports changes what voter 5 tells the others. It does not stand for election, since it knows better itself.
+func doctorReports(w *world, change func(*members.Report)) {
+	w.censor = func(p *replica.Packet) bool {
+		if kinds["reports"](p) && p.From == 5 {
+			change(p.Note.Report)
 		}
+		return p.From != 5 || p.Raft.GetType() != raftpb.MsgPreVote
+	}
+}
+
+func mustWaitBesideAnEarlierRelease(t *testing.T, level int) {
+	startOutdated(t, level, 0, func(w *world) {
+		doctorReports(w, func(r *members.Report) { r.LowestServed = release.LowestServed - 1 })
 		w.runFor(10 * time.Second)
 		mustRefuseWhileOutdated(w)
 		r := w.machines[1].boot.replica
-		if s := r.Status(); s.Level >= release.LowestServed || !strings.Contains(strings.Join(s.Alarms, ""), "an earlier release runs on r5") {
+		if s := r.Status(); s.Level != level || !strings.Contains(strings.Join(s.Alarms, ""), "an earlier release runs on r5") {
 			t.Fatalf("it is at level %d, with the alarms %q", s.Level, s.Alarms)
 		}
 		var refusal *replica.Unserved
@@ -100,10 +110,31 @@ func TestNoRaiseIsOrderedBesideAnEarlierRelease(t *testing.T) {
 		if refusal == nil || refusal.Code != protocol.Joining {
 			t.Errorf("a ping got %v, so clients would not move to the replicas that serve", refusal)
 		}
-		if patience := r.Status().Patience; patience != voters.Forever {
+		if err := r.Admit(nil); err == nil {
+			t.Error("it would rehearse, and come to another digest than that release")
+		}
+		if patience := r.Status().Patience; level == release.Mended && patience != voters.Forever {
 			w.fail("level", "its patience is %v, so as the leader it would write a roll that the earlier release cannot read", patience)
 		}
 
+		w.censor = func(*replica.Packet) bool { return true }
+		mustServeAtLowestLevel(w)
+	})
+}
+
+// Level 5 keeps room for records that stop compressing. The leader's own disk has plenty.
+func TestAnotherVotersDiskHoldsUpTheRaise(t *testing.T) {
+	t.Parallel()
+	const gib = 1 << 30
+	short := status.Disk{Total: 10 * gib, Free: 9 * gib, Snapshot: gib, Uncompressed: 6 * gib, Lenient: true}
+	startOutdated(t, release.Mended, 0, func(w *world) {
+		doctorReports(w, func(r *members.Report) { r.Disk = short })
+		w.runFor(20 * time.Second)
+		mustRefuseWhileOutdated(w)
+		s := w.machines[1].boot.replica.Status()
+		if s.Level != release.LowestServed-1 || !strings.Contains(strings.Join(s.Alarms, ""), "voter r5 would have new records refused") {
+			t.Fatalf("it is at level %d, with the alarms %q", s.Level, s.Alarms)
+		}
 		w.censor = func(*replica.Packet) bool { return true }
 		mustServeAtLowestLevel(w)
 	})

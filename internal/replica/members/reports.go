@@ -29,8 +29,7 @@ type Report struct {
 	Inherited                int64  `json:",omitempty"` // the time by an earlier boot's reckoning, while it has no Time
 	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
 
-	LowestServed int  `json:",omitempty"` // the format level to which its release raises a cluster. Releases before 1.4.0 leave it out
-	Raises       bool `json:",omitempty"` // always set: without it, release 1.3.0 disregards Waivers
+	LowestServed int `json:",omitempty"` // the format level to which its release raises a cluster. Releases before 1.4.0 leave it out
 
 	Endings []uint64      `json:",omitempty"` // the boots that it knows to have ended
 	Waivers consensus.Set `json:",omitempty"` // the excused voters that its disk does without
