@@ -56,15 +56,20 @@ func (m *Machine) largestShare(but []ID) (most uint64) {
 	return most
 }
 
-// hasRoomBesideHoards is for a long-lived receipt that the quota has no room for. A hoarder, or its successor, gains nothing, or it would have no bound.
+// hasRoomBesideHoards is for a long-lived receipt that the quota has no room for.
+// A hoarder's successor gains nothing from its own stem's receipts, or it would have no bound. Below level 6, it gains nothing at all.
 func (m *Machine) hasRoomBesideHoards(private ID) bool {
 	u := m.upgrades
 	if !release.HoardsGiveWay.At(u.level) {
 		return false
 	}
 	owners, quota := m.hoarders(), u.limits.LongReceiptBytes
-	if clear(private[kept.OwnerBytes:]); slices.Contains(owners, private) {
-		return false
+	clear(private[kept.OwnerBytes:])
+	if at := slices.Index(owners, private); at >= 0 {
+		if !release.SuccessorsKeepTheirRoom.At(u.level) {
+			return false
+		}
+		owners = slices.Delete(owners, at, at+1)
 	}
 	room := quota + int64(m.hoarded(owners))
 	if own := m.receipts.Share(private); int64(own) < quota/2 {

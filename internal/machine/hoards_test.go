@@ -124,3 +124,29 @@ func TestReceiptsBorrowOnlyFromLevel5AndWhatTheRecordsLeave(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacingAKeyCostsItsSuccessorNoRoom(t *testing.T) {
+	const quota = 128 << 10
+	// room returns how many long-lived receipts shop+2 gets, once another caller has taken all that it may.
+	room := func(level int, revoked ...string) int {
+		m := start(t, Genesis{Voters: 1, Level: level, Module: variant(t, "whole"), Limits: Limits{LongReceiptBytes: quota}}, Options{})
+		defer m.Close()
+		add := call(t, m, "add", `{"key": "a", "amount": 1}`)
+		add.Life = 3600e9
+		hoard(t, m, "bulk", add)
+		for _, name := range revoked {
+			apply(t, m, Command{Kind: Revoke, Name: name, By: "operator"})
+		}
+		return hoard(t, m, "shop+2", add)
+	}
+	half, whole := room(6), room(6, "bulk")
+	if got := room(6, "shop"); got != half {
+		t.Errorf("beside a full quota it got %d receipts, and %d before shop was revoked", got, half)
+	}
+	if got := room(6, "bulk", "shop"); got != whole {
+		t.Errorf("beside a revoked name's hoard it got %d receipts, and %d before shop was revoked", got, whole)
+	}
+	if got := room(5, "shop"); got > half/3 {
+		t.Errorf("at level 5 it got %d receipts, where release 1.4.0 gives it only the overdraft", got)
+	}
+}

@@ -205,3 +205,9 @@ const (
 	// TopicsKeepTheirExporters takes notes of a Kafka topic only from its first exporter, or from those that an operator names. Before, any reader's count.
 	TopicsKeepTheirExporters Behaviour = 6
 )
+
+// Level 6: quotas.
+const (
+	// SuccessorsKeepTheirRoom gives a revoked name's successor the same room for long-lived receipts as any caller. Before, it has only the overdraft.
+	SuccessorsKeepTheirRoom Behaviour = 6
+)
