@@ -222,9 +222,14 @@ type Command struct {
 	IntegersAsStrings bool `protobuf:"varint,9,opt,name=integers_as_strings,json=integersAsStrings,proto3" json:"integers_as_strings,omitempty"`
 	// Only a voter may set this, when it passes on the call of another.
 	Caller string `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`
-	// Goes with a deadline and no lifetime. The sender made up the id, and every copy has this same
-	// deadline. So the receipt does without the extra minute, and kept_until holds only for such copies.
+	// Goes with a deadline. The sender made up the id, and every copy has this same deadline. With no
+	// lifetime, the receipt then does without the extra minute, and kept_until holds only for such copies.
 	FixedDeadline bool `protobuf:"varint,11,opt,name=fixed_deadline,json=fixedDeadline,proto3" json:"fixed_deadline,omitempty"`
+	// Goes with an id. It is when the first copy was sent, and every copy repeats it and the lifetime,
+	// whose default is then five minutes. Whatever its deadline, the command runs only within that lifetime
+	// of this time, or within a minute if that is longer. So no copy runs twice, however late it comes.
+	// A fixed deadline says as much already, and is left as it is.
+	FirstSent     int64 `protobuf:"fixed64,12,opt,name=first_sent,json=firstSent,proto3" json:"first_sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +339,13 @@ func (x *Command) GetFixedDeadline() bool {
 		return x.FixedDeadline
 	}
 	return false
+}
+
+func (x *Command) GetFirstSent() int64 {
+	if x != nil {
+		return x.FirstSent
+	}
+	return 0
 }
 
 // Answer is the result of a command that was ordered, saved and attested.
@@ -6112,7 +6124,7 @@ var File_rulebook_proto protoreflect.FileDescriptor
 
 const file_rulebook_proto_rawDesc = "" +
 	"\n" +
-	"\x0erulebook.proto\x12\vrulebook.v1\"\xc7\x02\n" +
+	"\x0erulebook.proto\x12\vrulebook.v1\"\xe6\x02\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1c\n" +
@@ -6125,7 +6137,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x13integers_as_strings\x18\t \x01(\bR\x11integersAsStrings\x12\x16\n" +
 	"\x06caller\x18\n" +
 	" \x01(\tR\x06caller\x12%\n" +
-	"\x0efixed_deadline\x18\v \x01(\bR\rfixedDeadline\"\xb9\x02\n" +
+	"\x0efixed_deadline\x18\v \x01(\bR\rfixedDeadline\x12\x1d\n" +
+	"\n" +
+	"first_sent\x18\f \x01(\x10R\tfirstSent\"\xb9\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +

@@ -19,3 +19,6 @@ func (c *clock) set(cluster int64, local time.Time) {
 func (c *clock) known() bool { return c.atStart.Load() != 0 }
 
 func (c *clock) now() int64 { return c.atStart.Load() + int64(time.Since(c.start)) }
+
+// at returns what the cluster's time was at a local one.
+func (c *clock) at(local time.Time) int64 { return c.atStart.Load() + int64(local.Sub(c.start)) }

@@ -44,8 +44,12 @@ type Command struct {
 	// Deadline is when the command may run at the latest, in the cluster's time: see Client.Now.
 	// The default is Config.Timeout from now, but at most a minute if you give an ID. The receipt is kept at least until then.
 	Deadline time.Time
+	// FirstSent goes with an ID. It is when you first sent the command, in the cluster's time. Repeat it and the Lifetime with every copy.
+	// Whatever its Deadline, the command then runs only within that Lifetime of this time, or within a minute if that is longer.
+	// So no copy runs twice, however late you send it. The default is the start of this call, which then has a minute in which to run.
+	FirstSent time.Time
 	// Lifetime is how long the receipt is kept after the command ran, at least.
-	// The default is five minutes if you give an ID and no Deadline.
+	// The default is five minutes if you give an ID, unless you give a Deadline and no FirstSent.
 	Lifetime time.Duration
 	// Sequence makes this a call of the series that ID names, numbered from 1. It runs only if it
 	// is the next, and keeps no receipt: a copy gets the first answer if its replica still remembers
@@ -70,7 +74,8 @@ type Command struct {
 func (c *Command) lifetimeSeconds() uint32 {
 	life := c.Lifetime
 	if life <= 0 && c.ID != (ID{}) {
-		if life = api.KeyLife; !c.Deadline.IsZero() {
+		life = api.KeyLife
+		if !c.Deadline.IsZero() && c.FirstSent.IsZero() {
 			life = time.Second // Only a receipt with a lifetime has protocol.Grace.
 		}
 	}

@@ -76,6 +76,8 @@ func (d *decoder) command(b []byte, c *api.Command) error {
 			c.LifetimeSeconds = uint32(r.number)
 		case 11<<3 | varint:
 			c.FixedDeadline = r.number != 0
+		case 12<<3 | fixed:
+			c.FirstSent = int64(r.number)
 		default:
 			r.leaveTo(c)
 		}

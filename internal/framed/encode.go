@@ -52,7 +52,8 @@ func appendCommand(b []byte, c *api.Command) ([]byte, error) {
 	b = appendFixed(b, 6, c.Deadline)
 	b = appendVarint(b, 7, uint64(c.LifetimeSeconds))
 	b = appendVarint(b, 8, c.Sequence)
-	return appendVarint(b, 11, protowire.EncodeBool(c.FixedDeadline)), nil
+	b = appendVarint(b, 11, protowire.EncodeBool(c.FixedDeadline))
+	return appendFixed(b, 12, c.FirstSent), nil
 }
 
 func appendAnswer(b []byte, a *api.Answer) ([]byte, error) {

@@ -9,21 +9,35 @@ import (
 	"example.com/rulebook/internal/machine"
 )
 
-// A copy that is sent before its kept_until never runs again. The receipt outlasts that time by
-// protocol.Grace, and the copy's deadline lies within as much of its sending. So it finds the receipt, or is too late.
+// A copy of a command finds the first one's receipt, or else is past its deadline. This file gives each copy a deadline that makes it so:
+//
+//  1. A receipt outlasts its kept_until by protocol.Grace. So a copy that is sent before kept_until is safe, if its deadline is within as much.
+//  2. A receipt lasts until its command's deadline. So copies that all have one deadline are safe.
+//  3. A copy that states the first sending is given a deadline which the first receipt outlasts. It is safe however late it is sent or comes.
+//
+// The log holds only the deadline and the lifetime that result, so replicas of any release compute the same from it.
+
+const keyLifeSeconds = uint32(api.KeyLife / time.Second)
+
+// longPast is the deadline of a call that may fetch a receipt, but must not run.
+const longPast = int64(time.Second)
 
 var undatable = &api.Refusal{
 	Code: api.CodeTimeout, Retryable: true,
 	Message: "this connection went unread for so long that the call's age is unknown. It did not run now: send it again on a new connection, or give it a deadline",
 }
 
-// date gives a deadline to a call that has an id and none, and so to every copy that is made of it later.
+// date settles the deadline of a call that has an id, and so of every copy that is made of it later. A second time changes nothing.
 // It refuses a call that may have lain unread for long. Nothing tells which of those behind it are new, so the connection ends.
 func (s *Server) date(from *conn, c *api.Command) *api.Refusal {
-	if c.Deadline != 0 && !c.FixedDeadline {
+	switch {
+	case len(c.Id) == 0, c.Deadline != 0 && c.FixedDeadline:
+		return nil
+	case c.FirstSent != 0 && c.Sequence == 0: // the position of a sequence outlasts any copy
+		dateByFirstSending(c, s.backend.Now())
+		return nil
+	case c.Deadline != 0:
 		c.LifetimeSeconds = max(c.LifetimeSeconds, 1) // a copy may have a later deadline, and only a life gets grace
-	}
-	if len(c.Id) == 0 || c.Deadline != 0 {
 		return nil
 	}
 	now := s.backend.Now() // first, so that a stall after the check cannot move it
@@ -31,9 +45,40 @@ func (s *Server) date(from *conn, c *api.Command) *api.Refusal {
 		from.farewell.Do(func() { time.AfterFunc(farewellWithin, func() { from.raw.Close() }) })
 		return undatable
 	}
-	c.LifetimeSeconds = cmp.Or(c.LifetimeSeconds, uint32(api.KeyLife/time.Second))
-	c.Deadline = now.Add(min(time.Duration(c.LifetimeSeconds)*time.Second, protocol.ArrivalWait)).UnixNano()
+	c.LifetimeSeconds = cmp.Or(c.LifetimeSeconds, keyLifeSeconds)
+	c.Deadline = arrivalDeadline(c, now)
 	return nil
+}
+
+func arrivalDeadline(c *api.Command, now time.Time) int64 {
+	return now.Add(min(time.Duration(c.LifetimeSeconds)*time.Second, protocol.ArrivalWait)).UnixNano()
+}
+
+// dateByFirstSending needs no trust in the sender's clock. A slow one only ends the call's chances early.
+// A fast one puts the last chance off, so the receipt is kept for that much longer.
+func dateByFirstSending(c *api.Command, now time.Time) {
+	c.LifetimeSeconds = cmp.Or(c.LifetimeSeconds, keyLifeSeconds)
+	last := max(c.LastChance(), longPast)
+	if c.Deadline == 0 {
+		c.Deadline = min(arrivalDeadline(c, now), last)
+	}
+	c.RunBy(last, now.UnixNano())
+	c.KeepUntil(last-int64(protocol.Grace), now.UnixNano())
+	c.FirstSent = 0
+}
+
+// checkDeadline is for HTTP, whose callers make a new deadline for each copy. One that is so far off could outlast an earlier copy's receipt.
+// By the time that a held copy arrives its deadline looks near, so this only teaches the caller, at its first call.
+func (s *Server) checkDeadline(c *api.Command) *api.Refusal {
+	if c.Deadline == 0 || c.FirstSent != 0 {
+		return nil
+	}
+	furthest := time.Duration(c.LifetimeSeconds)*time.Second + protocol.Grace
+	if api.Time(c.Deadline).Sub(s.backend.Now()) <= furthest {
+		return nil
+	}
+	return refuse(protocol.DeadlineTooFar, "Idempotency-Deadline is over %v away, which is the key's lifetime and a minute, so a late copy could run twice. "+
+		"Send Idempotency-First-Sent too, or choose an earlier deadline or a longer Idempotency-Lifetime", furthest)
 }
 
 // emptyKey is the id that a caller sends whose variable is not set. All its calls would share one receipt.
@@ -41,11 +86,11 @@ var emptyKey = machine.ID(api.KeyID(""))
 
 // identify gives a command the id, deadline and life of a call that has been dated.
 func identify(command *machine.Command, c *api.Command) *api.Refusal {
-	if len(c.Id) == 0 && c.Deadline == 0 && c.LifetimeSeconds == 0 && command.Sequence == 0 {
+	if len(c.Id) == 0 && c.Deadline == 0 && c.LifetimeSeconds == 0 && c.FirstSent == 0 && command.Sequence == 0 {
 		return nil
 	}
 	if len(c.Id) != len(command.ID) || machine.ID(c.Id) == (machine.ID{}) {
-		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero, and a deadline, a lifetime or a sequence needs one", len(command.ID))
+		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero, and a deadline, a lifetime, a time of first sending or a sequence needs one", len(command.ID))
 	}
 	if machine.ID(c.Id) == emptyKey {
 		return refuse(api.CodeBadRequest, "the idempotency key is empty; give each command a key of its own")

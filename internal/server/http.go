@@ -169,33 +169,10 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 	if refusal := readKey(command, header); refusal != nil {
 		return nil, refusal
 	}
+	if refusal := s.checkDeadline(command); refusal != nil {
+		return s.recall(r.Context(), connOfRequest(r), command, refusal)
+	}
 	return s.call(r.Context(), connOfRequest(r), command)
-}
-
-// readKey gives a command the id, lifetime and deadline that its request's headers ask for.
-func readKey(command *api.Command, header func(name string) (value string, sent bool)) *api.Refusal {
-	if key, sent := header("idempotency-key"); sent {
-		if api.Padded(key) {
-			return refuse(api.CodeBadRequest, "the idempotency key begins or ends with white space, which HTTP/1.1 would drop; leave that out")
-		}
-		id := api.KeyID(key) // identify refuses that of an empty key
-		command.Id = id[:]
-	}
-	if lifetime, _ := header("idempotency-lifetime"); lifetime != "" {
-		seconds, err := strconv.ParseUint(lifetime, 10, 32)
-		if err != nil || seconds == 0 || command.Id == nil {
-			return refuse(api.CodeBadRequest, "Idempotency-Lifetime is a whole number of seconds, above 0, and goes with an Idempotency-Key")
-		}
-		command.LifetimeSeconds = uint32(seconds)
-	}
-	if deadline, sent := header("idempotency-deadline"); sent {
-		at, err := time.Parse(time.RFC3339, deadline)
-		if err != nil || at.Unix() <= 0 || !api.Time(at.UnixNano()).Equal(at) || command.Id == nil {
-			return refuse(api.CodeBadRequest, "Idempotency-Deadline is a time such as 2027-01-04T15:31:00Z, and goes with an Idempotency-Key")
-		}
-		command.Deadline, command.LifetimeSeconds = at.UnixNano(), cmp.Or(command.LifetimeSeconds, uint32(api.KeyLife/time.Second))
-	}
-	return nil
 }
 
 // wantsQuoted reports whether a request asks for 64-bit integers as strings.

@@ -78,7 +78,7 @@ func (s *Server) mayCallPlainly(from *conn, r *h2.Message) bool {
 // readCall reports whether a request is sound, but for its arguments. A path with anything odd in it names no method.
 func (s *Server) readCall(r *h2.Message, c *api.Command) bool {
 	c.Method, c.IntegersAsStrings = strings.CutSuffix(strings.TrimPrefix(r.Path, "/v1/call/"), "?integers=strings")
-	if s.findMethod(c.Method) == nil || len(r.Body) > api.MaxMessageBytes || readKey(c, r.Lookup) != nil {
+	if s.findMethod(c.Method) == nil || len(r.Body) > api.MaxMessageBytes || readKey(c, r.Lookup) != nil || s.checkDeadline(c) != nil {
 		return false
 	}
 	c.Json = cmp.Or(string(r.Body), "{}")

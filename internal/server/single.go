@@ -28,6 +28,7 @@ type single struct {
 	command  *api.Command
 	inJSON   bool
 	arrived  time.Time
+	instead  *api.Refusal // see ticket.instead
 	// done is called once, when answer or refusal has been set, or else the ticket has a receipt.
 	done    func()
 	answer  *api.Answer // from a neighbour
@@ -65,8 +66,18 @@ type waiting struct {
 
 // call runs one method, from start to finish.
 func (s *Server) call(ctx context.Context, from *conn, c *api.Command) (*api.Answer, *api.Refusal) {
+	return s.await(ctx, &single{from: &from.singles, command: c})
+}
+
+// recall is for a call with an id that must not run. It returns the answer of an earlier copy, or else the refusal.
+func (s *Server) recall(ctx context.Context, from *conn, c *api.Command, refusal *api.Refusal) (*api.Answer, *api.Refusal) {
+	c.Deadline = longPast
+	return s.await(ctx, &single{from: &from.singles, command: c, instead: refusal})
+}
+
+func (s *Server) await(ctx context.Context, k *single) (*api.Answer, *api.Refusal) {
 	ended := make(chan struct{})
-	k := &single{from: &from.singles, command: c, done: func() { close(ended) }}
+	k.done = func() { close(ended) }
 	k.start()
 	defer k.letGo()
 	select {
@@ -91,8 +102,8 @@ func (k *single) start() {
 
 func (k *single) send(t *ticket) {
 	s, c := k.from.Server, k.command
-	k.ticket = t
-	passable := k.inJSON && c.Sequence == 0 && sizeOf(c) <= passableBytes
+	k.ticket, t.instead = t, cmp.Or(t.instead, k.instead)
+	passable := k.inJSON && t.instead == nil && c.Sequence == 0 && sizeOf(c) <= passableBytes
 	if !passable { // Only what shapes the answer is kept.
 		*c = api.Command{Tag: c.Tag, Method: c.Method, IntegersAsStrings: c.IntegersAsStrings}
 	}

@@ -61,7 +61,10 @@ type ticket struct {
 
 	receipts []machine.Receipt
 	refusal  *api.Refusal // of them all
-	done     func([]machine.Receipt, error)
+	// instead is set if the ticket's one call must not run, but may be a resend. It is ordered with a deadline
+	// that has passed, so that it can only fetch a receipt. This is its refusal if there is none.
+	instead *api.Refusal
+	done    func([]machine.Receipt, error)
 }
 
 // A stub is what it takes to answer a call.
@@ -218,6 +221,9 @@ func (t *ticket) outcome(call int) (*machine.Receipt, *api.Refusal) {
 	receipt := &t.receipts[call]
 	if receipt.Index == 0 {
 		return nil, refusalOf(nil, order.Dropped)
+	}
+	if t.instead != nil && receipt.Outcome == machine.Expired {
+		return receipt, t.instead
 	}
 	return receipt, refusalOf(receipt, nil)
 }

@@ -107,7 +107,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`rulebook console` stayed with a replica that was cut off](console-stays-with-a-cut-off-replica.md)
 - [A conversion made every expiry due at once, and `--yes` went ahead](conversion-makes-every-expiry-due-at-once.md)
 - [A keyed call that waited for a frozen replica's handshake ran a second time](copy-waits-for-its-handshake.md)
-- [A copy with a long deadline runs twice, and no replica can prevent it](copy-with-a-long-deadline-runs-twice.md)
+- [A copy with a long deadline ran twice](copy-with-a-long-deadline-runs-twice.md)
 - [The documented recovery from a failed change of layout spoilt the remaining records](corrected-rules-keep-the-bad-conversion.md)
 - [Credit expired although it had been used under release 1.3.0's v5](credit-expires-after-use-under-1.3.0.md)
 - [An undated report of a crowded-out session was not charged](crowded-out-session-reports-for-nothing.md)
@@ -510,6 +510,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A revoked caller's receipts left the others an eighth of the quota for 25 hours](revoked-callers-receipts-shut-out-the-rest.md)
 - [A replica that reaches no voter still obeys a revoked name](revoked-name-at-a-replica-that-reaches-nobody.md)
 - [A majority did not serve once the operator who had promoted two of it was revoked](revoked-signer-stops-a-majority.md)
+- [Revoking a replaced key took its successor's room for receipts](revoking-a-replaced-key-takes-its-successors-receipts.md)
 - [Revoking an archiver released its archive's log, with no alarm](revoking-an-archiver-releases-its-log.md)
 - [A rewrite could grow the records to many times their quota, and its rehearsal passed](rewrite-outgrows-the-quota-unseen.md)
 - [A rewrite or a job could begin over timers that awaited a repair](rewrite-over-held-timers-runs-the-faulty-code.md)

@@ -14,7 +14,10 @@ type object = map[string]any
 // Document returns the description, ready to be encoded as JSON. With quoted, it
 // describes the calls that have ?integers=strings, whose 64-bit integers are strings.
 func Document(rules *schema.Description, version uint32, quoted bool) any {
-	parameters := []any{ref("parameters", "IdempotencyKey"), ref("parameters", "IdempotencyLifetime"), ref("parameters", "IdempotencyDeadline")}
+	parameters := []any{
+		ref("parameters", "IdempotencyKey"), ref("parameters", "IdempotencyLifetime"),
+		ref("parameters", "IdempotencyFirstSent"), ref("parameters", "IdempotencyDeadline"),
+	}
 	if quoted {
 		parameters = append(parameters, object{
 			"name": "integers", "in": "query", "required": true, "schema": object{"type": "string", "enum": []string{"strings"}},
@@ -68,7 +71,12 @@ func keyParameters() object {
 		},
 		"IdempotencyDeadline": object{
 			"name": "Idempotency-Deadline", "in": "header", "schema": object{"type": "string", "format": "date-time"},
-			"description": "The call does not run after this time. Set it to at most a minute after sending, if a proxy may hold the request back.",
+			"description": "The call does not run after this time. Without `Idempotency-First-Sent`, keep it within a minute of sending.",
+		},
+		"IdempotencyFirstSent": object{
+			"name": "Idempotency-First-Sent", "in": "header", "schema": object{"type": "string", "format": "date-time"},
+			"description": "When the first request with this key was sent. Repeat it and the lifetime in every copy. The call then runs only " +
+				"within the key's lifetime of that time, or within a minute if that is longer, so no copy runs twice however late it comes.",
 		},
 	}
 }
