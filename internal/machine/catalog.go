@@ -16,6 +16,7 @@ type Catalog struct {
 	Schedule  *Schedule
 	Revoked   map[string]Revocation // by name
 	Relays    []string              // the calls that observers may pass on; empty if they may pass on any
+	Trusted   []string              // the callers that may decide a probation alone, in order
 	Limits    Limits
 	Ceiling   Ceiling
 	Level     int             // the format level

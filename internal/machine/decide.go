@@ -95,6 +95,8 @@ func (m *Machine) obey(c *Command, d *draft) (err error) {
 		m.steerSweep(c.Kind == Pause)
 	case Revoke:
 		m.revoke(c)
+	case Trust, Distrust:
+		m.setTrust(c.Name, c.Kind == Trust)
 	case SetRelays:
 		m.setRelays(c.Relays)
 	case SetQuotas:

@@ -148,6 +148,9 @@ func (u *upgrades) encodeWork(e *encoder) {
 		e.int64(*f.value)
 	}
 	e.strings(u.relays.list)
+	if release.ProbationJudgesCallers.At(u.level) {
+		e.strings(u.trusted)
+	}
 	e.count(len(u.staged))
 	for i := range u.staged {
 		u.staged[i].encode(e)
@@ -182,6 +185,9 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 	var err error
 	u.relays, err = newRelays(d.strings(), u.level)
 	d.require(err == nil)
+	if release.ProbationJudgesCallers.At(u.level) {
+		u.trusted = d.strings()
+	}
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		u.staged = append(u.staged, decodeStaged(d, b, u.highestVoter(founders)))
 	}

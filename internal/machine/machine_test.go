@@ -248,6 +248,8 @@ var everyKind = []Command{
 	{Kind: PauseTimers},
 	{Kind: ResumeTimers},
 	{Kind: NoteOutlet, By: "billing", Outlet: Outlet{Kind: Topic, Place: "charges", Note: "{}"}},
+	{Kind: Trust, By: "operator", Name: "shop"},
+	{Kind: Distrust, By: "operator", Name: "shop"},
 }
 
 func TestCommandsRoundTrip(t *testing.T) {

@@ -36,6 +36,7 @@ type upgrades struct {
 	revoked     revocations
 	outlets     outlets
 	relays      relays
+	trusted     []string // see trust.go
 	limits      Limits
 	ceiling     Ceiling
 	level       int         // see level.go
@@ -83,6 +84,7 @@ func (m *Machine) publish(u upgrades) {
 	u.catalog = &Catalog{
 		Level: u.level, Voters: u.voters, Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Relays: u.relays.list,
 		Limits: u.limits, Ceiling: u.ceiling, NeverVoted: u.neverVoted, Patience: u.patience, modules: u.modules, Registry: u.registry, upgrades: &u,
+		Trusted: u.trusted,
 	}
 	for i := range u.staged {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)

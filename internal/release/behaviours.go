@@ -211,3 +211,9 @@ const (
 	// SuccessorsKeepTheirRoom gives a revoked name's successor the same room for long-lived receipts as any caller. Before, it has only the overdraft.
 	SuccessorsKeepTheirRoom Behaviour = 6
 )
+
+// Level 6: upgrades.
+const (
+	// ProbationJudgesCallers lets no untrusted caller decide a probation alone, and keeps a list of the trusted ones. Before, a shadow judges the rows.
+	ProbationJudgesCallers Behaviour = 6
+)

@@ -24,7 +24,7 @@ func termsOf(c *machine.Command, rules *schema.Description) map[string]any {
 		return map[string]any{"replaces": c.Replaces}
 	case machine.Job:
 		return termsOfJob(c, rules)
-	case machine.Revoke, machine.DropTable:
+	case machine.Revoke, machine.DropTable, machine.Trust, machine.Distrust:
 		return map[string]any{"name": c.Name}
 	case machine.SetQuotas:
 		return map[string]any{"records": c.Quotas.Records, "receipts": c.Quotas.Receipts, "long_receipts": c.Quotas.LongReceipts}
