@@ -7,6 +7,9 @@ import (
 	"example.com/rulebook/api/protocol"
 )
 
+// LongPast is the deadline of a command that may fetch a receipt, but must not run.
+const LongPast = int64(time.Second)
+
 // LastChance returns the latest time at which a command that states its first sending may run.
 // If an earlier copy ran, its receipt is still there then, since that lasts for the lifetime and protocol.Grace.
 func (c *Command) LastChance() int64 {
@@ -18,7 +21,7 @@ func (c *Command) LastChance() int64 {
 func (c *Command) RunBy(latest, now int64) {
 	if c.Deadline > latest {
 		c.KeepUntil(c.Deadline, now)
-		c.Deadline = max(latest, 1) // 0 would be no deadline
+		c.Deadline = max(latest, LongPast) // 0 would be no deadline
 	}
 }
 

@@ -1789,8 +1789,10 @@ type Method struct {
 	Doc      string                 `protobuf:"bytes,2,opt,name=doc,proto3" json:"doc,omitempty"`
 	ReadOnly bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The types of the arguments and the reply, such as {account string, units []int64}.
-	Arguments     string `protobuf:"bytes,4,opt,name=arguments,proto3" json:"arguments,omitempty"`
-	Reply         string `protobuf:"bytes,5,opt,name=reply,proto3" json:"reply,omitempty"`
+	Arguments string `protobuf:"bytes,4,opt,name=arguments,proto3" json:"arguments,omitempty"`
+	Reply     string `protobuf:"bytes,5,opt,name=reply,proto3" json:"reply,omitempty"`
+	// The arguments that JSON must give, and not as null, such as amount or lines[].price.
+	Required      []string `protobuf:"bytes,6,rep,name=required,proto3" json:"required,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1858,6 +1860,13 @@ func (x *Method) GetReply() string {
 		return x.Reply
 	}
 	return ""
+}
+
+func (x *Method) GetRequired() []string {
+	if x != nil {
+		return x.Required
+	}
+	return nil
 }
 
 type VersionsRequest struct {
@@ -6272,13 +6281,14 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12\x16\n" +
 	"\x06layout\x18\x04 \x01(\rR\x06layout\x12-\n" +
 	"\amethods\x18\x05 \x03(\v2\x13.rulebook.v1.MethodR\amethods\x12\x18\n" +
-	"\aencoded\x18\x06 \x01(\fR\aencoded\"\x7f\n" +
+	"\aencoded\x18\x06 \x01(\fR\aencoded\"\x9b\x01\n" +
 	"\x06Method\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03doc\x18\x02 \x01(\tR\x03doc\x12\x1b\n" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12\x1c\n" +
 	"\targuments\x18\x04 \x01(\tR\targuments\x12\x14\n" +
-	"\x05reply\x18\x05 \x01(\tR\x05reply\"\x11\n" +
+	"\x05reply\x18\x05 \x01(\tR\x05reply\x12\x1a\n" +
+	"\brequired\x18\x06 \x03(\tR\brequired\"\x11\n" +
 	"\x0fVersionsRequest\"U\n" +
 	"\vVersionList\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +

@@ -125,13 +125,16 @@ func (c *Client) encodeAgain(k *call) {
 // encode fills in a call's message, but for its tag and deadline. Any version
 // that takes the arguments will do, since an argument never changes its number
 // or its kind. If none does, the error is the newest one's.
+// JSON that lacks what the newest requires is encoded, but fails as k.lacking.
 func (d *descriptions) encode(k *call) *Error {
 	var failure *Error
+	var newest *Method
 	for _, known := range d.all() {
 		if method := known.description.Find(k.command.Method); method != nil {
-			err := k.encode(method)
+			newest = cmp.Or(newest, method)
+			err := k.encode(method, newest)
 			if err == nil {
-				return nil
+				return k.lacking
 			}
 			if failure == nil {
 				failure = err
@@ -145,13 +148,20 @@ func (d *descriptions) encode(k *call) *Error {
 	return &Error{Code: protocol.UnknownMethod, Message: message}
 }
 
-func (k *call) encode(method *Method) *Error {
+func misfit(method *Method, err error) *Error {
+	return &Error{Code: protocol.BadArguments, Message: fmt.Sprintf("the arguments do not fit %s, which takes %v: %v", method.Name, method.Args, err)}
+}
+
+func (k *call) encode(method, newest *Method) *Error {
 	var arguments []byte
-	var err error
+	var err, lacking error
 	switch args := k.command.Args.(type) {
 	case nil:
 	case json.RawMessage:
 		arguments, err = method.Args.FromJSON(nil, args)
+		if errors.Is(err, schema.ErrRequired) || err == nil && method != newest {
+			err, lacking = nil, newest.Args.CheckRequired(args)
+		}
 	default:
 		arguments, err = method.Args.Marshal(k.room(), args)
 	}
@@ -159,7 +169,7 @@ func (k *call) encode(method *Method) *Error {
 		err = fmt.Errorf("%w, or a json.RawMessage", err)
 	}
 	if err != nil {
-		return &Error{Code: protocol.BadArguments, Message: fmt.Sprintf("the arguments do not fit %s, which takes %v: %v", method.Name, method.Args, err)}
+		return misfit(method, err)
 	}
 	if len(arguments) > maxCommandBytes {
 		return &Error{Code: api.CodeTooLarge, Message: fmt.Sprintf("the arguments take %d bytes: send less at a time", len(arguments))}
@@ -172,7 +182,10 @@ func (k *call) encode(method *Method) *Error {
 		message := fmt.Sprintf("%s was sent before an override or a restore, and the present rules would misread it, so it was not sent again", method.Name)
 		return &Error{Code: api.CodeOtherHistory, Message: message}
 	}
-	k.message.Method, k.message.Arguments = method.Name, arguments
+	k.message.Method, k.message.Arguments, k.lacking = method.Name, arguments, nil
+	if lacking != nil {
+		k.lacking = misfit(newest, lacking)
+	}
 	if needsID {
 		k.message.Id = k.command.ID[:] // which launch fills in, if it is zero
 	}
@@ -207,6 +220,9 @@ func (c *Client) learnAndEncode(k *call) *Error {
 			switch failure = encode(); {
 			case failure != nil && overtaken:
 				version, err = c.ping(ctx, rpc)
+			case failure == k.lacking && k.command.ID != (ID{}): // It may be a resend.
+				failure = nil
+				return nil
 			case failure == nil || k.command.ID == (ID{}) || version == 1:
 				return nil
 			default:

@@ -51,6 +51,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Where the records live](state-store.md): a table in memory, off the Go heap.
 - [The digest and the chain](digest.md): a sum of hashes, and what it cannot see.
 - [Keeping receipts](kept-receipts.md): millions of them, expiring by the bucket.
+- [Required arguments](required-arguments.md): why they are declared in a doc, and how a resend keeps its answer.
 - [The time of first sending](first-sending.md): how a late copy is refused with no new format, and what no replica can tell.
 - [Executing on several cores](parallel-execution.md): attempt ahead, adopt in order.
 - [Using every core](using-every-core.md): executing, validating and committing blocks, and the designs that lost.

@@ -14,6 +14,9 @@ type describer struct {
 	text    []byte
 	open    []reflect.Type // the structs being described, outermost first
 	mistake string
+
+	path     string // to the struct being described, such as "lines/"
+	required string // the paths of the latest message's required fields, each after a space
 }
 
 // describe returns the module's description, all but its parts and its closing brace, or sets m.mistake.
@@ -39,9 +42,9 @@ func (m *module) describe() string {
 		}
 		d.comma()
 		d.quote(`{"name":`, method.name)
-		d.quote(`,"doc":`, method.doc)
 		d.write(`,"read_only":` + strconv.FormatBool(method.readOnly))
 		d.message(`,"args":`, method.args, "the arguments of "+method.name)
+		d.doc(method.doc)
 		d.message(`,"reply":`, method.reply, "the reply of "+method.name)
 		d.write("}")
 	}
@@ -56,6 +59,7 @@ func (d *describer) message(prefix string, t reflect.Type, what string) {
 		d.refuse(what + " must be a struct, not " + t.String())
 		return
 	}
+	d.required = ""
 	d.write(prefix)
 	d.value(t, what)
 }
@@ -109,9 +113,13 @@ func (d *describer) fields(t reflect.Type, base uintptr, outer string) {
 		if t.Name() != "" {
 			where += " of " + t.String()
 		}
+		required := d.isRequired(&f, where)
+		embedded := f.Anonymous && name == "" && f.Type.Kind() == reflect.Struct && f.Type.PkgPath() != "time"
 		switch {
+		case required && (name == "-" || embedded):
+			d.refuse(where + " cannot be required, since it has no name of its own in JSON")
 		case name == "-":
-		case f.Anonymous && name == "" && f.Type.Kind() == reflect.Struct && f.Type.PkgPath() != "time":
+		case embedded:
 			d.fields(f.Type, base+f.Offset, where)
 		case !f.IsExported() && f.PkgPath != "main": // such as big.Int, or a library's decimal
 			d.refuse(outer + " is a " + t.String() + ", whose field " + f.Name + " is not exported, so it would be lost: " +
@@ -126,7 +134,13 @@ func (d *describer) fields(t reflect.Type, base uintptr, outer string) {
 			d.quote(`{"name":`, name)
 			d.number(`,"offset":`, base+f.Offset)
 			d.write(`,"type":`)
+			outside := d.path
+			if required {
+				d.required += " " + outside + name
+			}
+			d.path += name + "/"
 			d.value(f.Type, where)
+			d.path = outside
 			d.write("}")
 		}
 	}

@@ -92,9 +92,6 @@ func (d *describer) part(p *part) {
 	if p.layout != 0 {
 		d.number(`,"layout":`, uintptr(p.layout))
 	}
-	if p.doc != "" {
-		d.quote(`,"doc":`, p.doc)
-	}
 	if p.owner != nil {
 		d.quote(`,"`+keys.owner+`":`, p.owner.name)
 	}
@@ -103,6 +100,9 @@ func (d *describer) part(p *part) {
 	}
 	if p.value != nil {
 		d.message(`,"`+keys.value+`":`, p.value, "the "+keys.value+" of "+p.title())
+	}
+	if p.kind == jobKind {
+		d.doc(p.doc)
 	}
 	if p.step.previous != nil {
 		d.message(`,"previous":`, p.step.previous, "the previous row of "+p.title())

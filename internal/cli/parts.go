@@ -9,12 +9,13 @@ import (
 
 // partReport is what `rulebook describe` says of a table, a list, a timer, a job or an event.
 type partReport struct {
-	Kind   string `json:"kind"`
-	Name   string `json:"name"`
-	Table  string `json:"table,omitempty"` // that it belongs to
-	Layout uint32 `json:"layout,omitempty"`
-	Doc    string `json:"doc,omitempty"`
-	Type   string `json:"type,omitempty"` // of a row, of a job's arguments, or of an event
+	Kind     string   `json:"kind"`
+	Name     string   `json:"name"`
+	Table    string   `json:"table,omitempty"` // that it belongs to
+	Layout   uint32   `json:"layout,omitempty"`
+	Doc      string   `json:"doc,omitempty"`
+	Type     string   `json:"type,omitempty"`     // of a row, of a job's arguments, or of an event
+	Required []string `json:"required,omitempty"` // of a job's arguments
 }
 
 func partsOf(d *client.Description) (parts []partReport) {
@@ -29,7 +30,9 @@ func partsOf(d *client.Description) (parts []partReport) {
 		parts = append(parts, partReport{Kind: "timer", Name: t.Name, Table: t.Table})
 	}
 	for _, j := range d.Jobs {
-		parts = append(parts, partReport{Kind: "job", Name: j.Name, Table: j.Table, Doc: j.Doc, Type: j.Args.String()})
+		parts = append(parts, partReport{
+			Kind: "job", Name: j.Name, Table: j.Table, Doc: j.Doc, Type: j.Args.String(), Required: j.Args.RequiredPaths(),
+		})
 	}
 	for _, e := range d.Events {
 		parts = append(parts, partReport{Kind: "event", Name: e.Name, Type: e.Value.String()})
@@ -53,7 +56,7 @@ func (p partReport) show(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	if p.Kind == "job" {
-		fmt.Fprintf(w, "  takes  %s\n", p.Type)
+		showArguments(w, p.Type, p.Required)
 	} else if p.Type != "" {
 		fmt.Fprintf(w, "  each is  %s\n", p.Type)
 	}

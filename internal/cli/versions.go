@@ -154,7 +154,7 @@ func (c *describeCommand) Run(ctx context.Context, out *output) error {
 	report := descriptionReport{Version: number, Name: d.Name, Label: d.Label, Layout: d.Layout, Record: d.Record.String()}
 	for _, m := range d.Methods {
 		if c.Method == "" || c.Method == m.Name {
-			report.Methods = append(report.Methods, methodReport{m.Name, m.Doc, m.ReadOnly, m.Args.String(), m.Reply.String()})
+			report.Methods = append(report.Methods, methodReport{m.Name, m.Doc, m.ReadOnly, m.Args.String(), m.Args.RequiredPaths(), m.Reply.String()})
 		}
 	}
 	if len(report.Methods) == 0 {
@@ -177,11 +177,19 @@ type descriptionReport struct {
 }
 
 type methodReport struct {
-	Name      string `json:"name"`
-	Doc       string `json:"doc"`
-	ReadOnly  bool   `json:"read_only"`
-	Arguments string `json:"arguments"`
-	Reply     string `json:"reply"`
+	Name      string   `json:"name"`
+	Doc       string   `json:"doc"`
+	ReadOnly  bool     `json:"read_only"`
+	Arguments string   `json:"arguments"`
+	Required  []string `json:"required,omitempty"`
+	Reply     string   `json:"reply"`
+}
+
+func showArguments(w io.Writer, arguments string, required []string) {
+	fmt.Fprintf(w, "  takes  %s\n", arguments)
+	if len(required) > 0 {
+		fmt.Fprintf(w, "  needs  %s\n", strings.Join(required, ", "))
+	}
 }
 
 func (d descriptionReport) show(w io.Writer) {
@@ -194,7 +202,9 @@ func (d descriptionReport) show(w io.Writer) {
 		if m.Doc != "" {
 			fmt.Fprintf(w, ": %s", m.Doc)
 		}
-		fmt.Fprintf(w, "\n  takes  %s\n  gives  %s\n", m.Arguments, m.Reply)
+		fmt.Fprintln(w)
+		showArguments(w, m.Arguments, m.Required)
+		fmt.Fprintf(w, "  gives  %s\n", m.Reply)
 	}
 	for _, p := range d.Parts {
 		p.show(w)

@@ -31,11 +31,14 @@ func (t *Type) flatFromJSON(dst, text []byte) ([]byte, bool) {
 	if rest, closed := cutByte(text, '}'); !ok || !closed || len(skipSpace(rest)) > 0 {
 		return nil, false
 	}
-	for i, value := range values {
-		if value != nil {
-			if dst, ok = t.Fields[i].appendFlat(dst, value); !ok {
-				return nil, false
-			}
+	for i := range t.Fields {
+		if i < flatFields && values[i] != nil {
+			dst, ok = t.Fields[i].appendFlat(dst, values[i])
+		} else {
+			ok = !t.Fields[i].Required
+		}
+		if !ok {
+			return nil, false
 		}
 	}
 	return dst, true

@@ -64,6 +64,7 @@ func (s *Server) describe(ctx context.Context, request *api.DescribeRequest) (*a
 	for _, m := range d.Methods {
 		description.Methods = append(description.Methods, &api.Method{
 			Name: m.Name, Doc: text(m.Doc), ReadOnly: m.ReadOnly, Arguments: m.Args.String(), Reply: m.Reply.String(),
+			Required: m.Args.RequiredPaths(),
 		})
 	}
 	return description, nil

@@ -19,9 +19,6 @@ import (
 
 const keyLifeSeconds = uint32(api.KeyLife / time.Second)
 
-// longPast is the deadline of a call that may fetch a receipt, but must not run.
-const longPast = int64(time.Second)
-
 var undatable = &api.Refusal{
 	Code: api.CodeTimeout, Retryable: true,
 	Message: "this connection went unread for so long that the call's age is unknown. It did not run now: send it again on a new connection, or give it a deadline",
@@ -58,7 +55,7 @@ func arrivalDeadline(c *api.Command, now time.Time) int64 {
 // A fast one puts the last chance off, so the receipt is kept for that much longer.
 func dateByFirstSending(c *api.Command, now time.Time) {
 	c.LifetimeSeconds = cmp.Or(c.LifetimeSeconds, keyLifeSeconds)
-	last := max(c.LastChance(), longPast)
+	last := max(c.LastChance(), api.LongPast)
 	if c.Deadline == 0 {
 		c.Deadline = min(arrivalDeadline(c, now), last)
 	}

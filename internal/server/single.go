@@ -71,7 +71,7 @@ func (s *Server) call(ctx context.Context, from *conn, c *api.Command) (*api.Ans
 
 // recall is for a call with an id that must not run. It returns the answer of an earlier copy, or else the refusal.
 func (s *Server) recall(ctx context.Context, from *conn, c *api.Command, refusal *api.Refusal) (*api.Answer, *api.Refusal) {
-	c.Deadline = longPast
+	c.Deadline = api.LongPast
 	return s.await(ctx, &single{from: &from.singles, command: c, instead: refusal})
 }
 

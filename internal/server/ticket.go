@@ -115,7 +115,7 @@ func (e *entrance) enter(h holder, arrived time.Duration, calls ...*api.Command)
 		if now < c.Deadline && c.Deadline < soonest { // One that has passed may still fetch a receipt, and runs nothing.
 			refusal = tooLate
 		} else if sound.weight+max(sizeOf(c), e.least) <= room {
-			refusal, doubtful = e.encode(sound, c, catalog)
+			refusal, doubtful = e.encode(sound, c, catalog, false)
 		}
 		switch {
 		case doubtful:
@@ -168,7 +168,7 @@ func (e *entrance) enterAfterPing(t *ticket, c *api.Command) {
 		defer e.conn.account.Hold(-pingBytes)
 		_, catalog, refusal := e.ping(e.ctx)
 		if refusal == nil {
-			refusal, _ = e.encode(t, kept, catalog)
+			refusal, _ = e.encode(t, kept, catalog, true)
 		}
 		if refusal != nil {
 			t.refuse(refusal)

@@ -10,8 +10,8 @@ import (
 type Account struct{ Balance int64 }
 
 type Change struct {
-	Account string
-	Amount  int64
+	Account string `rulebook:"required"`
+	Amount  int64  `rulebook:"required"`
 }
 
 var errOverdrawn = errors.New("overdrawn")

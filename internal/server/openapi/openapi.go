@@ -30,7 +30,7 @@ func Document(rules *schema.Description, version uint32, quoted bool) any {
 		schemas[m.Name+"Answer"] = answer([]string{"ok", "declined"}, style{quoted: quoted, reply: true}.of(m.Reply))
 		paths["/v1/call/"+m.Name] = object{"post": object{
 			"operationId": m.Name, "description": m.Doc, "parameters": parameters, "x-read-only": m.ReadOnly,
-			"requestBody": object{"content": asJSON(ref("schemas", m.Name+"Arguments"))},
+			"requestBody": object{"content": asJSON(ref("schemas", m.Name+"Arguments")), "required": m.Args.CheckRequired(nil) != nil},
 			"responses": object{
 				"200": object{
 					"description": "The call was ordered and saved. Only the outcome `ok` changes any record.",
@@ -120,7 +120,7 @@ func refusals() object {
 	}
 }
 
-// style says how values are written. A reply has every field, and arguments may leave any out.
+// style says how values are written. A reply has every field, and arguments may leave out any that is not required.
 type style struct{ quoted, reply bool }
 
 var ranges = map[schema.Kind][2]int64{
@@ -177,12 +177,16 @@ func (s style) list(t *schema.Type) object {
 func (s style) fields(t *schema.Type) object {
 	properties, names := object{}, []string{}
 	for _, f := range t.Fields {
-		properties[f.Name], names = s.of(f.Type), append(names, f.Name)
+		properties[f.Name] = s.of(f.Type)
+		if s.reply || f.Required {
+			names = append(names, f.Name)
+		}
 	}
 	fields := object{"type": "object", "properties": properties}
 	if !s.reply {
 		fields["additionalProperties"] = false
-	} else if len(names) > 0 {
+	}
+	if len(names) > 0 {
 		fields["required"] = names
 	}
 	return fields
