@@ -98,8 +98,6 @@ func (d *drill) declare(words []string) (*strike, error) {
 	s.begin()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, i := range s.numbers {
-		d.struck[i]++
-	}
+	s.countStruck(1)
 	return s, nil
 }

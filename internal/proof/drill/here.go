@@ -81,7 +81,7 @@ func isolatesOne(e workload.Event) bool {
 
 // build builds the binary, and returns the modules.
 func build(ctx context.Context, shop *rig.Workshop, o Options) (map[string][]byte, error) {
-	binary := sync.OnceValue(func() error { return shop.BuildBinary(ctx, o.File.HasFaults()) })
+	binary := sync.OnceValue(func() error { return shop.BuildBinary(ctx, o.File.NeedsFaultBuild()) })
 	if o.Source != "" {
 		if err := shop.UseSource(o.Source); err != nil {
 			return nil, err

@@ -153,18 +153,17 @@ func (d *drill) awaitRewrite(ctx context.Context, u workload.Upgrade, result *re
 	return nil
 }
 
-// holdOnly reports whether most voters are healthy, and none of those holds a record in an earlier layout.
+// holdOnly reports whether most voters, and all healthy ones, hold no record in an earlier layout.
 func (d *drill) holdOnly(v watch.View, layout uint32) bool {
-	healthy, v := 0, v[:len(d.direct.Replicas)]
+	done, v := 0, v[:len(d.direct.Replicas)]
 	for i, s := range v {
-		if d.excused(i) {
-			continue
-		}
-		if healthy++; s.OldestLayout() < layout {
+		if s.OldestLayout() >= layout {
+			done++
+		} else if !d.excused(i) {
 			return false
 		}
 	}
-	return healthy > len(v)/2
+	return done > len(v)/2
 }
 
 // excused reports whether a replica has yet to catch up from a fault, which is its only reason to be behind.

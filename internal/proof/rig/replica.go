@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -100,23 +99,6 @@ func (r *Replica) Resume() error {
 		r.process.Signal(syscall.SIGCONT)
 	}
 	return nil
-}
-
-// Stutter stops some replicas for 30 ms in every 200, as a busy host would, until undo is called.
-func Stutter(replicas []*Replica) (undo func() error) {
-	const stall, period = 30 * time.Millisecond, 200 * time.Millisecond
-	ctx, cancel := context.WithCancel(context.Background())
-	var all sync.WaitGroup
-	for _, r := range replicas {
-		all.Go(func() {
-			for beat := time.Tick(period); ctx.Err() == nil; <-beat {
-				r.Pause()
-				time.Sleep(stall)
-				r.Resume()
-			}
-		})
-	}
-	return func() error { cancel(); all.Wait(); return nil }
 }
 
 func (r *Replica) savedDisk() string { return r.process.Dir + ".saved" }

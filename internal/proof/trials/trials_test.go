@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/rulebook/internal/proof/drill"
 	"example.com/rulebook/internal/proof/drill/drilltest"
@@ -33,6 +34,23 @@ func TestEveryFault(t *testing.T) { run(t, "testdata/every-fault.json") }
 func TestFailover(t *testing.T) { run(t, "testdata/failover.json") }
 
 func TestStutterACutLinkAndAVerySlowDisk(t *testing.T) { run(t, "testdata/slow-and-cut.json") }
+
+// Every voter is noisy throughout, and the other faults must still find healthy ones to strike.
+func TestNoiseAndStarvation(t *testing.T) {
+	file := drilltest.Read(t, "testdata/noise-and-starvation.json")
+	result, err := drill.Run(t.Context(), drill.Options{File: file, Progress: t.Output()})
+	drilltest.MustPass(t, file, result, err)
+	struck := map[string]int{"all": 7, "follower": 1, "leader": 1}
+	for _, f := range result.Faults {
+		if len(f.Replicas) != struck[f.Target] {
+			t.Errorf("%s of %s struck %v", f.Fault, f.Target, f.Replicas)
+		}
+		// A command that is due early in a spell of the leader waits for most of it.
+		if f.Target == "leader" && time.Duration(f.Gap) < 50*time.Millisecond {
+			t.Errorf("no command felt the starved leader: %+v", f)
+		}
+	}
+}
 
 func TestFailoverOverHTTP(t *testing.T) {
 	file := drilltest.Read(t, "testdata/failover.json")

@@ -56,12 +56,21 @@ func TestMistakesAreNamed(t *testing.T) {
 		{`{"topup": 1}`, `{"lookup": 1}`, `need "rules"`},
 		{`"target"`, `"keep_old": true, "target"`, "go with upgrade"},
 		{`"all"`, `"everyone"`, "target"},
+		{`"kill", "target": "all"`, `"wipe", "target": "gateway"`, "a gateway takes only"},
 		{`{"topup": 1}`, `{}`, "rate step 3"},
 		{`"hot_share": 0.1`, `"hot_share": 0.6`, "add up"},
 	} {
 		_, err := Parse([]byte(strings.Replace(example, c.old, c.new, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("with %s: got %v, want %q", c.new, err, c.want)
+		}
+	}
+}
+
+func TestOnlyFaultsWithinAReplicaNeedTheFaultBuild(t *testing.T) {
+	for fault, want := range map[Fault]bool{"": false, Noise: false, Starve: false, Isolate: false, Kill: true, SlowDisk: true} {
+		if f := (File{Events: []Event{{Fault: fault}}}); f.NeedsFaultBuild() != want {
+			t.Errorf("%q: want %v", fault, want)
 		}
 	}
 }
