@@ -32,6 +32,7 @@ type commands struct {
 	Run    runCommand    `cmd:"" default:"withargs" help:"Start replicas here, run a workload and check it. This is the default."`
 	Check  checkCommand  `cmd:"" help:"Lead a drill against a new cluster on other machines, and check what its load processes see."`
 	Load   loadCommand   `cmd:"" help:"Run one share of a workload's clients, for a checker."`
+	Floor  floorCommand  `cmd:"" help:"Pass probes that do no work through this machine, for a checker that measures the floor."`
 	Broker brokerCommand `cmd:"" help:"Run franz-go's Kafka broker for tests, as somewhere for rulebook kafka to deliver to."`
 }
 
@@ -219,6 +220,7 @@ type checkCommand struct {
 	resultFlags
 	clusterFlags
 	Listen   string        `required:"" placeholder:"HOST:PORT" help:"Take the load processes' histories here. They are not encrypted, so keep to a private network."`
+	Floor    string        `placeholder:"HOST:PORT" help:"Measure the floor: wait here for a 'drill floor' beside each voter and each load process."`
 	Modules  string        `placeholder:"DIR" help:"Take v2.wasm, v3-bad.wasm and so on from this folder, and do not build them."`
 	Faults   string        `placeholder:"FILE" help:"Follow this file, to which you add a line such as 'isolate A' before you inject a fault, and 'undo isolate A' after you end it."`
 	Restored string        `placeholder:"DIR" help:"You will destroy the cluster during the load, and restore it. Wait for DIR/restored.json and DIR/operator, and check that cluster's accounts."`
@@ -238,6 +240,11 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		return err
 	}
 	checker := drill.Checker{Options: c.options(file), Operator: config, Listener: listener, Shares: c.Shares, Drift: c.Drift, Modules: c.Modules, Faults: c.Faults, Restored: c.Restored}
+	if c.Floor != "" {
+		if checker.Floor, err = net.Listen("tcp", c.Floor); err != nil {
+			return err
+		}
+	}
 	return c.present(checker.Run(ctx))
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/proof/rig/clock"
 )
@@ -66,6 +67,14 @@ func (d *drill) followDeclared(ctx context.Context, returns *sync.WaitGroup) {
 	for _, s := range lasting {
 		s.end()
 	}
+}
+
+// declaredFaults returns the result's faults, unless the drill injected them itself.
+func (d *drill) declaredFaults() []report.Fault {
+	if d.declared == nil {
+		return nil
+	}
+	return d.result.Faults
 }
 
 func (d *drill) ignore(line string, why error) {

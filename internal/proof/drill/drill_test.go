@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/internal/proof/drill/drilltest"
+	"example.com/rulebook/internal/proof/drill/figures"
+	"example.com/rulebook/internal/proof/drill/floor"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/proof/rig"
@@ -28,6 +30,7 @@ func TestSmoke(t *testing.T) {
 	if drilltest.MustPass(t, file, result, err); result.Refused > 0 {
 		t.Errorf("%d commands met a refusal", result.Refused)
 	}
+	mustHaveFloors(t, result)
 	text, err := json.Marshal(result)
 	var fields map[string]any
 	if err != nil || json.Unmarshal(text, &fields) != nil {
@@ -39,6 +42,17 @@ func TestSmoke(t *testing.T) {
 	} {
 		if fields[name] == nil {
 			t.Errorf("the result has no %s, which scripts rely on", name)
+		}
+	}
+}
+
+// mustHaveFloors requires that every window has its cores, and a floor of at least site C's round trip to the leader's site.
+func mustHaveFloors(t *testing.T, result *report.Result) {
+	t.Helper()
+	for _, w := range result.Windows {
+		floor := time.Duration(w.FloorP99)
+		if floor < rig.RoundTrip("A", "C") || floor == figures.Forever || w.ReplicaCores == 0 || len(w.Leaders) == 0 {
+			t.Errorf("a window is %+v", w)
 		}
 	}
 }
@@ -85,7 +99,15 @@ func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
 
 	sites := []string{"A", "B", "C", "A"}
 	group, ctx := errgroup.WithContext(t.Context())
+	stations, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range cluster.Replicas {
+		group.Go(func() error { return floor.Station{Drill: stations.Addr().String(), Voter: r.Name}.Run(ctx) })
+	}
 	for number, site := range sites {
+		group.Go(func() error { return floor.Station{Drill: stations.Addr().String(), Site: site}.Run(ctx) })
 		caller := cluster.Callers[site]
 		share := Share{File: file, Caller: configOf(caller, caller.File, site), Checker: listener.Addr().String(), Number: number, Of: len(sites)}
 		group.Go(func() error { return share.Run(ctx) })
@@ -95,13 +117,19 @@ func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
 		result, err = Checker{
 			Options:  Options{File: file, Progress: t.Output(), SameHost: true, Feed: true},
 			Operator: configOf(cluster.Operator, cluster.Operator.File, "A"),
-			Listener: listener, Shares: len(sites), Drift: time.Millisecond, Modules: shop.Dir,
+			Listener: listener, Floor: stations, Shares: len(sites), Drift: time.Millisecond, Modules: shop.Dir,
 		}.Run(ctx)
 		return err
 	})
-	err := group.Wait()
+	err = group.Wait()
 	if drilltest.MustPass(t, file, result, err); result.Feed.Matched == 0 {
 		t.Error("the feed was not checked")
+	}
+	if f := result.Floor; f == nil || f.Windows != len(result.Windows) || time.Duration(f.Worst) == figures.Forever {
+		t.Errorf("the floor is %+v", f)
+	}
+	if result.Windows[0].ReplicaCores == 0 {
+		t.Error("the replicas' cores were not read")
 	}
 }
 

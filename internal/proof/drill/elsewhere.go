@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/drill/floor"
 	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/stream"
@@ -29,6 +30,8 @@ type Checker struct {
 	// Listener takes the histories of this many shares of the load.
 	Listener net.Listener
 	Shares   int
+	// Floor, if it is set, takes the stations of the floor: one for each voter, and one for each share.
+	Floor net.Listener
 	// Drift is how far another machine's clock may gain or lose on this one's during the load.
 	Drift time.Duration
 	// Modules is a folder with a LABEL.wasm for each upgrade. If it is empty, they are built.
@@ -48,6 +51,13 @@ func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 	d.operator, d.restoredIn = d.direct, c.Restored
 	if c.File.HasFaults() {
 		d.notef("the workload's faults are left to whoever runs the machines, who declares them with --faults")
+	}
+	if c.Floor != nil {
+		defer c.Floor.Close()
+		d.gatherFloor = func(ctx context.Context) (*floor.Floor, error) {
+			d.sayf("Waiting at %s for the floor's stations: %d for voters, and %d for the load.", c.Floor.Addr(), len(d.direct.Replicas), c.Shares)
+			return floor.Gather(ctx, c.Floor, floor.Options{Voters: d.direct.Replicas, Callers: c.Shares})
+		}
 	}
 	var err error
 	if c.Faults != "" {

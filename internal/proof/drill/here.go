@@ -61,6 +61,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	home := d.cluster.Replicas[0].Site
 	d.operator, _ = configOf(d.cluster.Operator, d.cluster.Callers[home].File, home).Split()
 
+	d.gatherFloor = d.ownFloor
 	result, err = d.run(ctx, d.ownLoad)
 	d.cluster.Stop()
 	if o.KeepLogs || ctx.Err() == nil && (err != nil || len(result.Violations) > 0 || result.Unanswered > 0 && o.Timeout == 0) {

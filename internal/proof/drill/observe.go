@@ -81,20 +81,17 @@ func (d *drill) notePeaks() {
 	}
 }
 
-// processorTimes are what each part of a drill has used so far.
+// processorTimes are what each part of a drill has used so far, apart from the replicas.
 type processorTimes struct {
-	load, network      time.Duration
-	replicas, gateways []time.Duration
+	load, network, floor time.Duration
+	gateways             []time.Duration
 }
 
 func (d *drill) cpu() (times processorTimes) {
 	if d.cluster == nil {
 		return times
 	}
-	times.load, times.network = d.cluster.OwnUsage().CPU, d.cluster.NetworkCPU()
-	for _, r := range d.cluster.Replicas {
-		times.replicas = append(times.replicas, r.Usage().CPU)
-	}
+	times.load, times.network, times.floor = d.cluster.OwnUsage().CPU, d.cluster.NetworkCPU(), d.cluster.ProbeCPU()
 	for _, g := range d.cluster.Gateways {
 		times.gateways = append(times.gateways, g.Usage().CPU)
 	}
@@ -102,17 +99,11 @@ func (d *drill) cpu() (times processorTimes) {
 }
 
 func (d *drill) noteCores(atStart processorTimes, elapsed time.Duration) {
-	cores := func(used time.Duration) float64 { return math.Round(100*used.Seconds()/elapsed.Seconds()) / 100 }
+	cores := func(used time.Duration) float64 { return hundredths(used.Seconds() / elapsed.Seconds()) }
 	now, r := d.cpu(), &d.result
-	network := now.network - atStart.network
-	own := now.load - atStart.load + network
-	r.DrillCPU, r.DrillCores, r.NetworkCores = report.Seconds(own), cores(own), cores(network)
-	var all time.Duration
-	for i, used := range now.replicas {
-		all += used - atStart.replicas[i]
-		r.ReplicaCores = max(r.ReplicaCores, cores(used-atStart.replicas[i]))
-	}
-	r.AllReplicaCores = cores(all)
+	network, floor := now.network-atStart.network, now.floor-atStart.floor
+	own := now.load - atStart.load + network + floor
+	r.DrillCPU, r.DrillCores, r.NetworkCores, r.FloorCores = report.Seconds(own), cores(own), cores(network), cores(floor)
 	for i, used := range now.gateways {
 		r.GatewayCores = max(r.GatewayCores, cores(used-atStart.gateways[i]))
 	}

@@ -52,6 +52,19 @@ func TestOneVoterIsCalledInGRPC(t *testing.T) {
 	}
 }
 
+// The load is far shorter than the time between a voter's snapshots. One may still fall in it, and the drill need then ask for none.
+func TestARewriteMeetsASnapshot(t *testing.T) {
+	file := brief(t, 3, workload.Event{At: 1, Upgrade: "v3"})
+	r, err := Run(t.Context(), Options{File: file, Voters: 3, Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	unasked := len(r.SnapshotsAsked) == 0 && len(r.SnapshotsAt) > 0
+	if len(r.Violations)+len(r.Notes) > 0 || !unasked && len(r.SnapshotsAsked) != 2 {
+		t.Fatalf("got %+v", r)
+	}
+}
+
 // The pause outlasts the load, so whatever is sent after it begins must run out of time.
 func TestCommandsThatRunOutOfTimeAreCounted(t *testing.T) {
 	file := brief(t, 4, workload.Event{Fault: workload.Pause, Target: workload.All, For: 8})

@@ -38,6 +38,9 @@ func (d *drill) runUpgrades(ctx context.Context) {
 				activate = d.schedule
 			}
 			err := activate(ctx, operator, u, &results[i])
+			if err == nil && u.Rewrites {
+				all.Go(func() { d.ensureSnapshot(ctx, operator, u.Layout, results[i].Submitted) })
+			}
 			if err == nil {
 				err = d.awaitRewrite(ctx, u, &results[i])
 			}

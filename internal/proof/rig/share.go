@@ -27,13 +27,18 @@ func (c *Cluster) LoadCores() int { return cmp.Or(c.ownCores, share(3, max(c.vot
 
 // StartLoad starts a sidecar that sends load, and lasts at most until ctx ends.
 func (c *Cluster) StartLoad(ctx context.Context, job string, input io.Reader, onFailure func(error)) error {
+	return c.startJob(ctx, &c.loads, nil, job, input, onFailure)
+}
+
+// startJob starts a sidecar under a prefix, such as taskset, and adds its id to a list.
+func (c *Cluster) startJob(ctx context.Context, ids *[]int, prefix []string, job string, input io.Reader, onFailure func(error)) error {
 	var complaints strings.Builder
-	cmd := c.shop.ownCopy(ctx, job)
+	cmd := c.shop.ownCopy(ctx, prefix, job)
 	cmd.Stdin, cmd.Stderr = input, &complaints
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	c.loads = append(c.loads, cmd.Process.Pid)
+	*ids = append(*ids, cmd.Process.Pid)
 	go func() {
 		if err := cmd.Wait(); err != nil {
 			onFailure(fmt.Errorf("%w: %s", err, &complaints))

@@ -61,6 +61,7 @@ func (r *Result) chart() *chart {
 	c.addCurve("max", r.EachSecond, func(w Window) Millis { return w.Max })
 	c.addCurve("p99", r.EachSecond, func(w Window) Millis { return w.WriteP99 })
 	c.addCurve("p50", r.EachSecond, func(w Window) Millis { return w.P50 })
+	c.addCurve("floor", r.EachSecond, func(w Window) Millis { return w.FloorP99 })
 	for _, u := range r.Upgrades {
 		c.addMark("upgrade", "upgrade "+u.Name, u.Submitted, u.Migrated)
 	}

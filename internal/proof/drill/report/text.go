@@ -27,6 +27,7 @@ func (r *Result) lines() []line {
 	}
 	add("wait", "p50 %v, p99 %v, longest %v", r.P50, r.P99, r.Max)
 	add("worst 5 s", "write p99 %v, or %v in a sliding window", r.WorstWindowP99, r.WorstSlidingWindowP99)
+	add("floor", "%v", r.Floor)
 	add("fairness", "the least-served client got %v of the mean, in the worst window", r.LeastServed)
 	if r.Shed > 0 {
 		add("shed", "%s were dropped when refused; the waits are those of the rest", Count(r.Shed))
@@ -41,6 +42,9 @@ func (r *Result) lines() []line {
 			rewrite = fmt.Sprintf(", every record rewritten at %v", u.Migrated)
 		}
 		add("upgrade "+u.Name, "submitted at %v, active at %v (index %s)%s; p99 %v", u.Submitted, u.Active, Count(u.Index), rewrite, u.P99)
+	}
+	for _, a := range r.SnapshotsAsked {
+		add("snapshot", "asked of %s at %v, since the rewrite had met none", a.Voter, a.At)
 	}
 	for _, p := range r.Passes {
 		add(p.Name, "began at %v, and the background was done at %v", p.At, p.Done)
@@ -74,7 +78,8 @@ func (r *Result) lines() []line {
 	}
 	if r.ReplicaPeakRSS > 0 {
 		add("a replica", "at most %.2f cores, %d MiB of memory and %d MiB of disk", r.ReplicaCores, r.ReplicaPeakRSS>>20, r.ReplicaPeakDisk>>20)
-		add("the drill", "%.2f cores during the load, %.2f of them for the delays, and at most %d MiB of memory", r.DrillCores, r.NetworkCores, r.DrillPeakRSS>>20)
+		add("the drill", "%.2f cores during the load, with %.2f for the delays and %.2f for the floor, and at most %d MiB of memory",
+			r.DrillCores, r.NetworkCores, r.FloorCores, r.DrillPeakRSS>>20)
 	}
 	add("generator", "late by %v at p99 and %v at most, which the waits include", r.LagP99, r.LagMax)
 	add("checked", "%s answers and %s final accounts against the model, %s digests, %s histories with Porcupine",
@@ -90,6 +95,17 @@ func (r *Result) lines() []line {
 		add("logs", "%s", r.Logs)
 	}
 	return lines
+}
+
+func (f *Floor) String() string {
+	if f == nil {
+		return "unknown, so the waits cannot be told from the machines' own"
+	}
+	found := fmt.Sprintf("p99 %v in the median window and %v in the worst; writes were at most %v over their window's", f.Median, f.Worst, f.MostOver)
+	if f.ProvesNothing {
+		return fmt.Sprintf("over %v in %d of %d windows, so THIS RUN PROVES NOTHING ABOUT WAITS: %s", HighFloor, f.High, f.Windows, found)
+	}
+	return found
 }
 
 func (o *Observers) furthestBehind() string {
@@ -128,9 +144,22 @@ func (r *Result) verdict() string {
 	return "No violations."
 }
 
+// FloorText writes the window's floor for people.
+func (w Window) FloorText() string {
+	if w.FloorP99 == 0 {
+		return "unknown"
+	}
+	return w.FloorP99.String()
+}
+
 // WriteText writes a summary for people.
 func (r *Result) WriteText(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nfrom\tanswered\tp50\twrite p99\tlongest\tfloor p99\treplica cores\tleader")
+	for _, w := range r.Windows {
+		fmt.Fprintf(table, "%v\t%s\t%v\t%v\t%v\t%s\t%.2f\t%s\n",
+			w.At, Count(w.Answered), w.P50, w.WriteP99, w.Max, w.FloorText(), w.ReplicaCores, Names(w.Leaders))
+	}
 	fmt.Fprintln(table)
 	for _, l := range r.lines() {
 		fmt.Fprintf(table, "%s\t%s\n", l.Topic, l.Finding)

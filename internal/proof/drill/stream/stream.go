@@ -86,17 +86,30 @@ type Sender struct {
 	done  chan error
 }
 
-// Join waits for the checker at addr to start the load. Shares count from 0.
-func Join(ctx context.Context, addr string, file *workload.File, share, shares int) (*Sender, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-	for err != nil {
+// Reach dials the checker until it listens. The connection closes when ctx ends.
+func Reach(ctx context.Context, addr string) (net.Conn, error) {
+	if _, _, err := net.SplitHostPort(addr); err != nil {
+		return nil, fmt.Errorf("the checker's %w", err)
+	}
+	for {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err == nil {
+			context.AfterFunc(ctx, func() { conn.Close() })
+			return conn, nil
+		}
 		if clock.Wait(ctx, redialEvery) != nil {
 			return nil, fmt.Errorf("reaching the checker: %w", err)
 		}
-		conn, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+}
+
+// Join waits for the checker at addr to start the load. Shares count from 0.
+func Join(ctx context.Context, addr string, file *workload.File, share, shares int) (*Sender, error) {
+	conn, err := Reach(ctx, addr)
+	if err != nil {
+		return nil, err
 	}
 	c := wrap(conn)
-	context.AfterFunc(ctx, func() { c.Close() })
 	var w welcome
 	if err = errors.Join(c.out.Encode(hello{share, shares, fingerprint(*file)}), c.in.Decode(&w)); err == nil && w.Refusal != "" {
 		err = errors.New(w.Refusal)
