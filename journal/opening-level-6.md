@@ -19,12 +19,15 @@ The leader's own raise skipped those checks. An old cluster would have come up r
 | Hold every cluster whose list was never set | No backup of level 1 or 2 would serve without an operator, though few have observers. Not built |
 | Judge by the reports that voters already exchange | Chosen. Each says whether the voter feeds observers, and describes its disk if that is tight |
 
-Every voter comes to the same verdict from those reports, so each raises the alarm, and each lets through the one command that ends the hold. The checks at the client port are gone, since no raise from level 5 needs them.
+Every voter comes to the same verdict from those reports, so each raises the alarm, and each lets through `relays` and `level --raise`.
+
+The first version asked whether any voter fed an observer just then. On real programs an observer's first copy failed, it dropped out for some seconds, and the cluster raised itself. A voter now remembers that it has met one.
 
 **The leader stops at level 4 first.** The plan was one raise, straight to 5. But below level 3 the entry `*` is stored as an empty list, which is what a list that was never set looks like, so `rulebook relays '*'` would never have ended the hold.
 At level 4 every list can be set, and release 1.4.0 serves there, which is a way on from any hold.
 
 **It then waits three seconds.** A cluster that starts has a leader before its observers have found a voter. The state has no list of observers, so one that starts later is missed, as it was by an operator's raise.
+So is one with an empty disk, if the only voter restarts within the ten seconds for which it avoids a voter that gave it no copy.
 Its calls get `not_relayed`, which names the cure. The manual says to start the observers first.
 
 **A short disk can be overruled.** A held cluster serves nothing, whereas a raised one refuses only new records. So `rulebook level --raise 5` passes there. It does not pass a hold for the relays, whose cure takes one command.
@@ -48,7 +51,7 @@ One guard is new. A replica takes no part in a rehearsal while its state is outd
 ## Fixtures
 
 The fixtures of level 5 were recorded 13 commits before release 1.4.0, and two of those commits changed how the shadow answers. They also hold only one short probation.
-So the released binary has recorded two more clusters, with nine backups between them: a shadow with deferred calls, one that has excused a flaw, one that has blamed a version, unclear failures and their verdict,
+So the released binary has recorded two more clusters, with ten backups between them: a shadow with deferred calls, one that has excused a flaw, one that has blamed a version, unclear failures and their verdict,
 a partial shadow after a job, an inherited one, and probations after a rewrite. Each log must replay to its seals from its start, and from each backup.
 
 ## Tests that changed

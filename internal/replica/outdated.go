@@ -32,10 +32,10 @@ func (r *Replica) outdated() bool {
 
 // A hold is something that keeps an outdated cluster from raising itself. The zero value is none.
 type hold struct {
-	why    string       // and what to do about it
-	remedy machine.Kind // the operator's command that ends it, if hasRemedy
-	// hasRemedy is false while an earlier release may be serving. Not even a ping passes then, since a client stays with a replica that answers its pings.
-	hasRemedy bool
+	why string // and what to do about it
+	// takesRemedies is false while an earlier release may be serving. Not even a ping passes then,
+	// since a client stays with a replica that answers its pings.
+	takesRemedies bool
 }
 
 // holdOnRaise is for a replica whose state is outdated.
@@ -49,27 +49,27 @@ func (r *Replica) holdOnRaise() hold {
 	if c.Level < stopover {
 		return hold{}
 	}
-	if len(c.Relays) == 0 && r.hasObservers() {
+	if len(c.Relays) == 0 && r.metObservers {
 		why := "It waits, since the observers may pass on any call, and from that level on only those that are listed. List them with `rulebook relays`"
-		return hold{why, machine.SetRelays, true}
+		return hold{why: why, takesRemedies: true}
 	}
 	for _, d := range r.tightDisks() {
 		if d.StopsAtRaise() {
 			why := fmt.Sprintf("It waits, since voter %s would have new records refused from that level on: %s. To serve without that room, run %s",
 				r.roster.Name(d.voter), d.Raised().Alarm(), raise)
-			return hold{why, machine.RaiseLevel, true}
+			return hold{why: why, takesRemedies: true}
 		}
 	}
 	return hold{}
 }
 
-// admits lets through the remedy, and the plain ping with which an operator's command begins.
+// admits lets through the commands that end a hold, and the plain ping with which a client begins.
 func (h hold) admits(encoded []byte) bool {
 	var c machine.Command
-	if !h.hasRemedy || c.Parse(encoded) != nil {
+	if !h.takesRemedies || c.Parse(encoded) != nil {
 		return false
 	}
-	return c.Kind == h.remedy || c.Kind == machine.Ping && c.ID == machine.ID{}
+	return c.Kind == machine.SetRelays || c.Kind == machine.RaiseLevel || c.Kind == machine.Ping && c.ID == machine.ID{}
 }
 
 // awaitingRaise refuses commands while the state is outdated.
@@ -117,14 +117,12 @@ func (r *Replica) earlierReleases() (names []string) {
 	return names
 }
 
-// hasObservers reports whether this replica, or a member in reach, feeds any.
-func (r *Replica) hasObservers() bool {
+// noteObservers remembers that this replica, or a member in reach, has fed any. They come and go while they start.
+func (r *Replica) noteObservers() {
+	r.metObservers = r.metObservers || !r.feeder.Idle() || len(r.feeder.Seekers()) > 0
 	for _, p := range r.roster.Following() {
-		if p.Report.Feeds {
-			return true
-		}
+		r.metObservers = r.metObservers || p.Report.Feeds
 	}
-	return !r.feeder.Idle()
 }
 
 // tightDisks returns those of this voter, and of the others in reach.
@@ -143,6 +141,7 @@ func (r *voting) raiseOutdated() {
 	if !r.outdated() {
 		return
 	}
+	r.noteObservers()
 	now, from := r.loop.Elapsed(), r.Catalog().Level
 	if !r.mayRaise() || from < stopover {
 		r.mustered = now + musterFor

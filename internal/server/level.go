@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server/console"
 )
 
@@ -18,7 +20,7 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 	_, catalog, refusal := s.look(ctx)
 	if refusal == nil && int(r.Level) > catalog.Level {
 		replicas := s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0).Replicas
-		refusal = checkSupport(int(r.Level), replicas)
+		refusal = cmp.Or(checkSupport(int(r.Level), replicas), checkRelays(catalog))
 	}
 	if refusal != nil {
 		return nil, grpcError(refusal)
@@ -52,4 +54,13 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 func LacksLevel(name string, own *status.Status, level int) *api.Refusal {
 	return refuse(protocol.WrongLevel, "replica %s runs rulebook %s, which supports only format %v. Nothing was changed: install a rulebook there that supports level %d",
 		name, own.Release, own.Levels, level)
+}
+
+// checkRelays refuses a raise that would turn away the clients of observers, since only the operator knows what those should pass on.
+func checkRelays(catalog *machine.Catalog) *api.Refusal {
+	if len(catalog.Relays) > 0 || release.RaiseClosesRelays.At(catalog.Level) {
+		return nil
+	}
+	return refuse(protocol.WrongLevel, "the observers may pass on any call, and from format level %d only those that are listed. "+
+		"Nothing was changed: list them with `rulebook relays`, and try again", release.RaiseClosesRelays)
 }
