@@ -200,6 +200,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 
 **Mending it**
 
+- [No call waits for the compiler](nothing-waits-for-the-compiler.md): one list of the modules that may run, and votes that outlived their process.
 - [Every panic and fixed limit in the log's way](panics-and-limits.md)
 - [Checking the promises from outside](promise-check.md)
 - [Checking the promises across the roll, midnights and full disks](promises-across-the-roll.md): every way in, with seven voters and nine.

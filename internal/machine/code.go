@@ -136,19 +136,19 @@ func (c *code) writePacked(wanted bool, write func([]byte)) (err error) {
 func (u *upgrades) codes() (all []*code, wanted map[table.Sum]bool) {
 	wanted = map[table.Sum]bool{}
 	seen := map[*code]bool{nil: true}
-	add := func(c *code, soon bool) {
+	add := func(c *code) {
 		if !seen[c] {
 			seen[c], all = true, append(all, c)
 		}
-		if soon && c != nil {
-			wanted[c.sum] = true
-		}
 	}
-	for i, mod := range u.modules {
-		add(mod.code, i >= len(u.modules)-2 || u.migration != nil && u.versions[i].Number == u.migration.Version)
+	for _, mod := range u.modules {
+		add(mod.code)
 	}
 	for i := range u.staged {
-		add(u.staged[i].code, true)
+		add(u.staged[i].code)
+	}
+	for _, m := range append(u.catalog.Needed(0, 0), u.catalog.Complete()...) {
+		wanted[m.code.sum] = true
 	}
 	return all, wanted
 }

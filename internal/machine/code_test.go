@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 )
 
@@ -11,7 +12,7 @@ import (
 func aged(t *testing.T) (*Machine, [][]byte) {
 	m := startBank(t)
 	modules := [][]byte{m.Catalog().Module(1)}
-	for _, name := range []string{"a", "b"} {
+	for _, name := range []string{"a", "b", "c"} {
 		// A custom section makes another module of the same rules.
 		module := append(bytes.Clone(modules[0]), 0, 2, 1, name[0])
 		upgrade(t, m, module)
@@ -25,8 +26,8 @@ func TestOldModulesArePackedOnce(t *testing.T) {
 	before, first := observe(m), m.upgrades.modules[0].code
 	saved := save(t, m.Snapshot())
 	packed := first.packed
-	if first.plain != nil || m.upgrades.modules[1].code.plain == nil || m.upgrades.modules[2].code.plain == nil {
-		t.Error("exactly the active module and the one before should stay unpacked")
+	if first.plain != nil || slices.ContainsFunc(m.upgrades.modules[1:], func(m module) bool { return m.code.plain == nil }) {
+		t.Error("exactly the active module and the two before should stay unpacked")
 	}
 	if plain := len(modules) * len(modules[0]); len(saved) > plain/2 {
 		t.Errorf("the snapshot has %d bytes, for modules of %d", len(saved), plain)

@@ -2,7 +2,6 @@ package machine
 
 import (
 	"math"
-	"slices"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/outcomes"
@@ -33,15 +32,6 @@ func (c *Catalog) Referees() []*Version {
 		return []*Version{previous}
 	}
 	return []*Version{previous, proven}
-}
-
-// Standbys returns the versions that should stay compiled, since a rollback or a probation may run them at any command.
-func (c *Catalog) Standbys() []*Version {
-	referees := c.Referees()
-	if previous, obstacle := c.Previous(); obstacle == nil && !slices.Contains(referees, previous) {
-		return append(referees, previous)
-	}
-	return referees
 }
 
 // provenRepeat returns the latest proven version that a later one repeats, with no other rules between them, or nil.

@@ -282,7 +282,7 @@ func TestTheRulesThatARollbackBringsStandByAfterARepeat(t *testing.T) {
 	p := startPlans(t)
 	p.upgradeOn(protocol.Terms{}, "d")
 	p.upgrade("d")
-	if !slices.ContainsFunc(p.Catalog().Standbys(), func(v *Version) bool { return v.Number == 1 }) {
+	if !slices.ContainsFunc(p.Catalog().Needed(0, 0), func(m Module) bool { return m.Hash == protocol.HashOf(p.wasm) }) {
 		t.Error("version 1 need not be kept compiled")
 	}
 }

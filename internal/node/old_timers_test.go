@@ -49,16 +49,19 @@ func TestAReplayKeepsTheModuleOfOverdueTimers(t *testing.T) {
 		return reply
 	}
 
-	keys, next := []string{"a", "b", "c"}, variant("b11")
+	keys := []string{"a", "b", "c"}
 	for _, key := range keys {
 		call(0, "open", key)
 	}
-	hash := protocol.HashOf(next)
-	for i, chunk := range slices.Collect(slices.Chunk(next, protocol.ChunkSize)) {
-		run(2, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(next)), Offset: uint32(i * protocol.ChunkSize), Chunk: chunk})
+	for active := range uint32(4) { // so that no rollback is near the first version
+		next := append(variant("b11"), 0, 2, 1, 'a'+byte(active)) // a custom section
+		hash := protocol.HashOf(next)
+		for i, chunk := range slices.Collect(slices.Chunk(next, protocol.ChunkSize)) {
+			run(2, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(next)), Offset: uint32(i * protocol.ChunkSize), Chunk: chunk})
+		}
+		run(2, machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
+		run(2, machine.Command{Kind: machine.Activate, Module: hash, Replaces: active + 1})
 	}
-	run(2, machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
-	run(2, machine.Command{Kind: machine.Activate, Module: hash, Replaces: 1})
 	compiled = 0
 	for _, key := range keys {
 		reply := call(3, "look", key)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/size"
 )
@@ -19,6 +20,7 @@ type programs struct {
 	log     *slog.Logger
 	stopped <-chan struct{} // the loop, which must not take this for a failure of the host; nil outside a replica
 	serving func() bool     // whether there are calls that a compilation could hold up
+	turns   chan struct{}   // holds one for each compilation that Begin has under way
 
 	mu        sync.Mutex
 	closed    bool
@@ -34,7 +36,31 @@ type program struct {
 }
 
 func newPrograms() *programs {
-	return &programs{byHash: map[protocol.Hash]*program{}, load: sandbox.Load, log: slog.Default(), serving: func() bool { return false }}
+	return &programs{
+		byHash: map[protocol.Hash]*program{}, load: sandbox.Load, log: slog.Default(), serving: func() bool { return false },
+		turns: make(chan struct{}, sideBySide()),
+	}
+}
+
+// sideBySide gives each compilation a core and a GiB.
+func sideBySide() int {
+	if memory := size.Memory(); memory != 0 {
+		return max(min(size.Cores(), int(memory>>30)), 1)
+	}
+	return size.Cores()
+}
+
+// Begin leaves any error to the Load that follows.
+func (ps *programs) Begin(modules []machine.Module, level int) {
+	go func() {
+		for _, module := range modules {
+			ps.turns <- struct{}{}
+			go func() {
+				defer func() { <-ps.turns }()
+				_, _ = module.Load(ps, level)
+			}()
+		}
+	}()
 }
 
 // Load gives up once the loop has stopped. A compilation cannot be interrupted, so each has a goroutine that nothing need wait for.

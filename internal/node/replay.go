@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
+	"example.com/rulebook/internal/size"
 )
 
 // The machine takes this much of the log at a time: enough for all its workers to share,
@@ -223,18 +224,9 @@ func (r *Replay) Check(seal wire.Seal) error {
 	return nil
 }
 
-func modulesInUse(c *machine.Catalog) []protocol.Hash {
-	modules := []protocol.Hash{c.Active().Module}
-	if c.Migration != nil {
-		modules = append(modules, c.Versions[c.Migration.Version-1].Module)
-	}
-	if c.Active().Probation.Verdict == protocol.ProbationRunning {
-		for _, v := range c.Standbys() {
-			modules = append(modules, v.Module)
-		}
-	}
-	for _, staged := range c.Staged {
-		modules = append(modules, staged.Module)
+func modulesInUse(c *machine.Catalog) (modules []protocol.Hash) {
+	for _, m := range append(c.Needed(0, size.Memory()), c.Complete()...) {
+		modules = append(modules, m.Hash)
 	}
 	return modules
 }

@@ -46,7 +46,7 @@ func (r *Replica) Advice() *govern.Advice { return &r.advice }
 // It leaves out a module that this host has been unable to run for fewer than so many ticks.
 func (r *voting) condition(v *govern.Vitals, grace int) {
 	v.Serving, v.Replaying = r.serving(), r.state() == status.Joining && r.keeper.Live() && r.lagging()
-	v.Halted = r.keeper.Phase() == state.Halted || r.keeper.Sourceless()
+	v.Halted = r.keeper.Phase() == state.Halted || r.keeper.Sourceless() || r.keeper.Shortage() != ""
 	v.SlowDisk, v.Reach = r.syncs.slow(), r.roster.Voters()-len(r.roster.Silent())
 	v.NarrowLink = r.uplink.narrow(r.loop.Elapsed())
 	v.Unfit, v.Ending = "", ""

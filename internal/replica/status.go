@@ -137,7 +137,7 @@ func scheduleOf(s *apply.Batch) *status.Schedule {
 
 func (r *Replica) alarms() []string {
 	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.recent.Alarm(), r.advice.Room().MemoryAlarm, r.disownedAlarm(), r.unconfirmedAlarm(), r.dropped.alarmAt(r.loop.Elapsed())}
-	alarms = append(alarms, r.diskAlarm(), r.ceilingAlarm(), r.memoryUse.Alarm())
+	alarms = append(alarms, r.diskAlarm(), r.ceilingAlarm(), r.memoryUse.Alarm(), r.keeper.Shortage())
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}

@@ -185,7 +185,7 @@ func touchesWorld(name string) bool {
 	case "rand": // only a source that it is handed
 		return symbol != "Rand"
 	case "unix": // only memory
-		return !slices.ContainsFunc([]string{"Mmap", "Munmap", "Madvise", "MAP_", "MADV_", "PROT_"},
+		return !slices.ContainsFunc([]string{"Mmap", "Munmap", "Madvise", "MAP_", "MADV_", "PROT_", "ENOMEM"},
 			func(prefix string) bool { return strings.HasPrefix(symbol, prefix) })
 	}
 	return slices.Contains(clocks, name)

@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -69,16 +71,34 @@ type programs struct {
 	wrongLoads int
 	// instead, if not 0, is the version that the host runs whatever it is given.
 	instead int
-	kept    []protocol.Hash
-	loads   [lastVersion + 1]int // of each module
+	// shortOfMemory makes every load fail, as the start of an instance would.
+	shortOfMemory bool
+
+	kept      []protocol.Hash
+	compiled  []protocol.Hash // by this boot, and not let go since
+	onCompile func()
+	loads     [lastVersion + 1]int // of each module
 }
 
-func (p *programs) Keep(modules []protocol.Hash) { p.kept = modules }
+func (p *programs) Begin([]machine.Module, int) {}
 
-func (p *programs) Load(_ protocol.Hash, wasm []byte) (*sandbox.Program, error) {
+func (p *programs) Keep(modules []protocol.Hash) {
+	p.kept = modules
+	p.compiled = slices.DeleteFunc(p.compiled, func(h protocol.Hash) bool { return !slices.Contains(modules, h) })
+}
+
+func (p *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	version := int(wasm[0])
 	if p.newest != 0 && version > p.newest {
 		return nil, &sandbox.LevelError{Needs: sandbox.HostLevel + 1, Has: sandbox.HostLevel}
+	}
+	if p.shortOfMemory {
+		return nil, syscall.ENOMEM
+	}
+	if !slices.Contains(p.compiled, h) {
+		if p.compiled = append(p.compiled, h); p.onCompile != nil {
+			p.onCompile()
+		}
 	}
 	p.loads[version]++
 	if p.wrongLoads > 0 {

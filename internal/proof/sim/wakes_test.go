@@ -55,10 +55,14 @@ func (j joining) call() machine.Command {
 }
 
 func inClub(t *testing.T, script func(c club), stored ...machine.Command) {
+	inClubFrom(t, 1, release.Highest, script, stored...)
+}
+
+func inClubFrom(t *testing.T, seed uint64, level int, script func(c club), stored ...machine.Command) {
 	t.Parallel()
 	rules := *duesRules()
-	rules.stored = stored
-	w := newWorld(&rules, rand.New(rand.NewPCG(1, 1)), 3, tracer())
+	rules.stored, rules.level = stored, level
+	w := newWorld(&rules, rand.New(rand.NewPCG(seed, 1)), 3, tracer())
 	w.weather, w.sweepRecords = fairWeather, 4096
 	err := w.play(replica.DefaultSizes(), func() {
 		w.runFor(3 * time.Second)
@@ -105,13 +109,18 @@ func (c club) backlog(members int) {
 }
 
 func (c club) activate(version int, how machine.Command) {
-	code := module(version)
-	how.Kind, how.Module, how.Replaces = machine.Activate, protocol.HashOf(code), c.do(machine.Command{Kind: machine.Ping}).Version
+	how.Kind, how.Replaces = machine.Activate, c.do(machine.Command{Kind: machine.Ping}).Version
+	how.Module = c.stage(module(version))
+	c.do(how)
+}
+
+func (c club) stage(code []byte) protocol.Hash {
+	hash := protocol.HashOf(code)
 	for offset := 0; offset < len(code); offset += protocol.ChunkSize {
 		chunk := code[offset:min(len(code), offset+protocol.ChunkSize)]
-		c.do(machine.Command{Kind: machine.Stage, Module: how.Module, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk})
+		c.do(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk})
 	}
-	c.do(how)
+	return hash
 }
 
 func (c club) gift() machine.Command {
@@ -408,8 +417,9 @@ func TestATimerThatIsNotYetDueKeepsNoOldModule(t *testing.T) {
 	const month = 30 * 24 * 3600 * 1000
 	inClub(t, func(c club) {
 		c.join(joining{First: 11, Last: 20, Every: month})
-		c.activate(dear, machine.Command{})
-		c.activate(broken, machine.Command{})
+		for _, version := range []int{dear, broken, dear} { // beyond the reach of two rollbacks
+			c.activate(version, machine.Command{})
+		}
 		c.expect(time.Second, 10, status.Timer{Set: 10}, false)
 		c.each(func(h *host) {
 			if kept := h.programs.kept; len(kept) == 0 || slices.Contains(kept, protocol.HashOf(module(cheap))) {
@@ -426,7 +436,7 @@ func TestAModuleThatWasLetGoIsCompiledAsTheBacklogNearsIt(t *testing.T) {
 		h.memory = 4 << 30 // for two versions at each end
 		h.start()
 		c.backlog(1)
-		for i, version := range []int{cheap, broken, dear, dear, cheap} {
+		for i, version := range []int{cheap, broken, dear, cheap, dear} {
 			c.activate(version, machine.Command{})
 			c.join(joining{First: 2 + i, Last: 2 + i})
 		}

@@ -14,7 +14,6 @@ import (
 	"io"
 	"time"
 
-	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
@@ -22,6 +21,7 @@ import (
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/loop"
 	"example.com/rulebook/internal/replica/members"
+	"example.com/rulebook/internal/sandbox"
 )
 
 const fetchRetryTicks = 20
@@ -123,9 +123,8 @@ type Config struct {
 	Now  func() time.Time
 	Turn func(period time.Duration) time.Duration
 
-	// OnLoaded gets the modules that are staged in a new state. OnAbandoned follows its end.
-	OnLoaded    func(staged map[protocol.Hash][]byte)
-	OnAbandoned func()
+	// OnLoaded follows the start of a new state, and OnAbandoned its end.
+	OnLoaded, OnAbandoned func()
 }
 
 // Keeper moves the state from one phase to the next.
@@ -141,6 +140,7 @@ type Keeper struct {
 	crowdedOut    bool // the disk had no room for the snapshot that it must copy
 	sourceless    bool
 	shortcut      shortcut
+	shortage      shortage
 
 	space    status.Disk
 	measured sizeAt // the snapshot that space counts
@@ -190,14 +190,18 @@ func (k *Keeper) Withholds() bool {
 
 // Halt ends execution for good.
 func (k *Keeper) Halt(reason string) {
-	k.halt = reason
+	k.halt, k.shortage = reason, shortage{}
 	k.Choice.withdraw("it has halted")
 	k.cfg.Loop.Log.Error("halted", "reason", reason)
 	k.abandon(Halted)
 }
 
-// Stuck takes a turn of executing that ended in an error. It repairs a damaged state, and halts for anything else.
+// Stuck takes a turn of executing that ended in an error. It waits for memory, repairs a damaged state, and halts for anything else.
 func (k *Keeper) Stuck(r apply.Result) {
+	if sandbox.ShortOfMemory(r.Err) {
+		k.awaitMemory(r.Err, turnRetryTicks)
+		return
+	}
 	if halt, ok := errors.AsType[*machine.Halt](r.Err); ok && halt.Damaged() {
 		k.Forks.unreadable(r.StuckAt, halt)
 		return
@@ -249,7 +253,7 @@ func (k *Keeper) Obtain() {
 	switch {
 	case k.Snapshots.onDisk.Index < needed:
 		k.fetch(needed)
-	case k.phase == Empty && !k.cfg.Applier.Working():
+	case k.phase == Empty && !k.cfg.Applier.Working() && !k.AwaitsMemory():
 		k.load()
 	}
 }
@@ -259,6 +263,9 @@ func (k *Keeper) load() {
 	k.phase, k.sourceless = Loading, false
 	k.cfg.Applier.Load(meta, k.cfg.Disk.ReadSnapshot, func(r apply.Result) {
 		switch _, unable := errors.AsType[*machine.Halt](r.Err); {
+		case sandbox.ShortOfMemory(r.Err):
+			k.phase = Empty
+			k.awaitMemory(r.Err, loadRetryTicks)
 		case unable:
 			k.fail(r.Err)
 		case errors.Is(r.Err, consensus.ErrDamaged):
@@ -278,12 +285,12 @@ func (k *Keeper) load() {
 				"Start it again with the rulebook that wrote the snapshot, and replace the disk if an I/O error lasts", r.Err))
 		default:
 			l.Log.Info("snapshot loaded", "index", meta.Command, "version", meta.Version, "took", l.Elapsed()-began)
-			k.phase, k.Forks.pastFork = Live, 0
+			k.phase, k.Forks.pastFork, k.shortage = Live, 0, shortage{}
 			k.Trimmer.released = 0
 			k.Snapshots.stored = sizeAt{meta.Index, k.cfg.Applier.Head().Usage.Size()}
 			k.measured = k.Snapshots.stored
 			k.Snapshots.backlog.age, k.Snapshots.backlog.work = 0, 0
-			k.cfg.OnLoaded(r.Staged)
+			k.cfg.OnLoaded()
 		}
 	})
 }

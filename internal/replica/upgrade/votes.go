@@ -1,0 +1,99 @@
+package upgrade
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/sandbox"
+)
+
+// A voter holds its vote this long for the observers beneath it, whose
+// clients would otherwise wait at the activation until they had compiled.
+const observersGraceTicks = 1000
+
+// vote is this host's word on a module. It is logged if that is staged.
+type vote struct {
+	machine.Vote
+	sending bool
+	castAt  int // tick
+	level   int // the format level that it is for; a refusal may not hold at another
+}
+
+// cast takes the reason why the module should not become a version here, or nil.
+func (v *vote) cast(flaw error, level, now int) {
+	word := machine.Vote{Ready: true}
+	if refusal, ok := errors.AsType[*sandbox.Refusal](flaw); ok {
+		word = machine.Vote{Refusal: cmp.Or(refusal.Reason, "no reason given")}
+	} else if flaw != nil {
+		word = machine.Vote{Refusal: flaw.Error(), Incapable: true}
+	}
+	if word != v.Vote {
+		v.castAt = now
+	}
+	v.Vote, v.level = word, level
+}
+
+func (v *vote) holdsAt(level int) bool { return v.Ready || v.Cast() && v.level == level }
+
+// undecided reports whether this host owes its word on a staged module.
+func (c *Compiler) undecided(staged machine.Module) bool {
+	catalog := c.head.catalog
+	return !c.of(staged.Hash).holdsAt(catalog.Level) && !c.hasRefused(catalog.Find(staged.Hash).Votes)
+}
+
+// hasRefused reports whether this voter has logged that a module is at fault.
+func (c *Compiler) hasRefused(votes []machine.Vote) bool {
+	return c.Self != 0 && c.Self <= len(votes) && votes[c.Self-1].Cast() && !votes[c.Self-1].Ready && !votes[c.Self-1].Incapable
+}
+
+// Busy reports whether a serving replica has yet to finish with a staged module.
+func (c *Compiler) Busy() bool { return c.Serving() && slices.ContainsFunc(c.head.staged, c.undecided) }
+
+// Incapable reports whether this host has known for so many ticks that it would halt if a staged module were activated.
+// It leaves out a module that too many voters have declined.
+func (c *Compiler) Incapable(ticks int) bool {
+	catalog := c.Applier.Catalog()
+	if catalog == nil {
+		return false
+	}
+	return slices.ContainsFunc(catalog.Staged, func(s machine.Staged) bool {
+		m := c.modules[s.Module]
+		return m != nil && m.Incapable && c.Loop.Ticks()-m.castAt >= ticks && catalog.MayGetMajority(s.Votes)
+	})
+}
+
+// Vote logs each vote that the state does not show yet.
+//
+// It withdraws the word of an earlier boot until it has compiled the module again. A host that was incapable may have been
+// mended since. And an activation that counted on one that is no longer ready would hold up every call.
+func (c *Compiler) Vote() {
+	if c.Self == 0 || !c.Serving() {
+		return
+	}
+	catalog := c.Applier.Head().Catalog
+	for _, s := range catalog.Staged {
+		if c.Self > len(s.Votes) { // it has yet to execute its own admission
+			return
+		}
+		m, logged := c.of(s.Module), s.Votes[c.Self-1]
+		decided, withdrawn := m.holdsAt(catalog.Level), logged == machine.Withdrawn
+		outdated := logged.Ready && !m.tried || logged.Incapable && !withdrawn
+		switch {
+		case m.sending || !s.Complete:
+		case !decided && outdated:
+			c.send(s.Module, &m.vote, machine.Withdrawn)
+		case !decided || logged.Cast() && logged.Ready == m.Ready && !withdrawn:
+		case !c.ChildrenBusy() || c.Loop.Ticks()-m.castAt >= observersGraceTicks:
+			c.send(s.Module, &m.vote, m.Vote)
+		}
+	}
+}
+
+func (c *Compiler) send(module protocol.Hash, v *vote, word machine.Vote) {
+	v.sending = true
+	ready := machine.Command{Kind: machine.Ready, Module: module, Voter: uint8(c.Self), Refusal: word.Refusal, Incapable: word.Incapable}
+	c.Intake.Admit(ready.Append(nil), func(machine.Receipt, error) { v.sending = false })
+}

@@ -1,0 +1,20 @@
+# A voter that briefly could not map memory stayed halted
+
+**What went wrong.** A model's stress test lowered voters' limits on address space for a moment. Eight of 21 halted, since they could not map an instance of the rules, and stayed so after the limit was lifted.
+Four did so together, and calls stopped until an operator restarted them.
+
+**Why.** Every error of the host was taken for one that lasts, like a binary that is too old.
+
+**The fix.** `ENOMEM` is told apart, at each place where it can arise:
+
+| Where | What happens now |
+|---|---|
+| An instance or a compilation, while executing | The turn is undone, as for a change of leader, and tried again every 100 ms. Meanwhile the replica does not serve or lead, and raises an alarm |
+| The same, while loading a snapshot | It loads again after 5 s |
+| Compiling ahead | It tries again after 1 to 30 s, and then replaces its vote of `incapable` |
+| Pages for the state | A table cannot stop half-way through a block, so the replica waits there for up to a minute, before it ends as it used to |
+
+I first meant to halt as before, and load the snapshot again later. That takes as long as a restart, and needs more memory just when there is none.
+If Go's own heap cannot grow, the process still ends, and its supervisor starts it again.
+
+**Tests.** `TestATurnThatFindsNoMemoryRunsAgainWithTheSameResults` refuses a quarter of all loads, and compares the machine with a sound one. `TestVotersGoOnByThemselvesAfterAShortageOfMemory` refuses all voters at once.
