@@ -31,7 +31,7 @@ func TestALastSegmentThatIsListedIsNeverTakenForLost(t *testing.T) {
 	_, last := l.archived(t, 3)
 	l.add(t, 1)
 	denies := &denying{Store: folder(t, l.dir), name: segmentName(last)}
-	denies.times.Store(2)
+	denies.times.Store(2 * readTries)
 	a, err := Open(t.Context(), denies)
 	must(t, err)
 	s := &shipper{archiver: &archiver{archive: a}}

@@ -147,13 +147,35 @@ func decodeSegment(data []byte) *segment {
 }
 
 // segment reads one that should be there. The error is a *Flaw, unless the store itself failed.
-func (a *Archive) segment(ctx context.Context, number uint64) (*segment, error) {
+func (a *Archive) segment(ctx context.Context, number uint64) (s *segment, err error) {
+	err = a.confirmFlaw(ctx, readTries, func() error {
+		s, err = a.readSegment(ctx, number)
+		return err
+	})
+	return s, err
+}
+
+// confirmFlaw returns a *Flaw only if every try finds one, and the store then gives the manifest rightly.
+func (a *Archive) confirmFlaw(ctx context.Context, tries int, read func() error) error {
+	err := read()
+	for ; tries > 1 && isFlaw(err); tries-- {
+		if again := read(); !isFlaw(again) || !isMissing(err) { // Only the store itself can say that, while anyone's page looks damaged.
+			err = again
+		}
+	}
+	if isFlaw(err) {
+		return cmp.Or(a.stillThere(ctx), err)
+	}
+	return err
+}
+
+func (a *Archive) readSegment(ctx context.Context, number uint64) (*segment, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeWithin)
 	defer cancel()
 	name := segmentName(number)
 	data, err := store.Read(ctx, a.store, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, cmp.Or[error](a.stillThere(ctx), flaw(Missing, name, "the archive goes on after it"))
+		return nil, flaw(Missing, name, "the archive goes on after it")
 	} else if err != nil {
 		return nil, readError{err, name}
 	}

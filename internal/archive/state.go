@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,6 +103,9 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 	}
 	var replay *node.Replay
 	err = a.readSnapshot(ctx, s.Name(), s, rate, func(file io.Reader) (held Point, err error) {
+		if replay != nil {
+			replay.Close()
+		}
 		if replay, err = node.OpenReplay(file); err != nil {
 			return held, err
 		}
@@ -156,11 +158,15 @@ func CheckSnapshot(file io.Reader) (held Point, unconverted uint64, err error) {
 	return Point{listing.Index, time.Unix(0, listing.Time).UTC(), active.Number, listing.Digest.String()}, unconverted, err
 }
 
-// readSnapshot tells a flaw in the snapshot from a failure of the store, or of this host.
+// readSnapshot tells a flaw in the snapshot from a failure of the store, or of this host. It may call read again.
 func (a *Archive) readSnapshot(ctx context.Context, name string, s Snapshot, rate int64, read func(io.Reader) (held Point, err error)) error {
+	return a.confirmFlaw(ctx, snapshotTries, func() error { return a.readSnapshotOnce(ctx, name, s, rate, read) })
+}
+
+func (a *Archive) readSnapshotOnce(ctx context.Context, name string, s Snapshot, rate int64, read func(io.Reader) (Point, error)) error {
 	object, err := a.store.Open(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or[error](a.stillThere(ctx), flaw(Missing, name, "it was removed a moment ago"))
+		return flaw(Missing, name, "it was removed a moment ago")
 	} else if err != nil {
 		return readError{err, name}
 	}

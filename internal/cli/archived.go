@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"time"
 
@@ -264,11 +263,18 @@ func askEach(ctx context.Context, live *client.Client) (replicas []archive.AskRe
 
 // isAway reports whether an error may only mean that the store is down, or that the folder is not mounted.
 func (a *archivedFeed) isAway(ctx context.Context, err error) bool {
-	if _, refused := errors.AsType[*client.Error](err); err == nil || refused || store.IsS3(a.place) || exists(a.place) && !isArchive(a.place) {
-		return store.IsAway(err)
+	_, refused := errors.AsType[*client.Error](err)
+	if isSalvaged := exists(a.place) && !isArchive(a.place); err == nil || refused || isSalvaged {
+		return false
+	}
+	mayPass := func(err error) bool {
+		return store.IsAway(err) || errors.Is(err, archive.ErrAbsent) || errors.Is(err, archive.ErrIllegible) || errors.Is(err, archive.ErrPruned)
+	}
+	if mayPass(err) {
+		return true
 	}
 	_, now := openArchive(ctx, a.place)
-	return errors.Is(err, archive.ErrAbsent) || errors.Is(now, archive.ErrAbsent) || errors.As(now, new(*fs.PathError)) && !errors.Is(now, fs.ErrPermission)
+	return mayPass(now)
 }
 
 // behind returns a cluster's feed, with the archive filling in whatever its replicas no longer have.

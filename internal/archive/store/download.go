@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -65,10 +66,14 @@ func (d *download) resume() bool {
 	return true
 }
 
-// away is a failure to reach the server, or one that it blames on itself.
+// away is any failure of a server but its own refusal, or its word that an object is missing or there.
 type away struct{ error }
 
 func (a away) Unwrap() error { return a.error }
 
 // IsAway reports whether an error is one that may pass once the store is back.
-func IsAway(err error) bool { return errors.As(err, new(away)) }
+// A folder's disk, above all one on the network, can fail a read and then work again.
+func IsAway(err error) bool {
+	isOfDisk := errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist)
+	return isOfDisk || errors.As(err, new(away))
+}

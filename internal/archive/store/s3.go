@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,7 +61,7 @@ func openS3(place string, stallLimit time.Duration) (Store, error) {
 	transport.DialContext = dial.Within(dialLimit)
 	client, err := minio.New(server.Host, &minio.Options{
 		Secure: secure, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Creds: newKeyChain(), Transport: askingTwice{impatient{transport, stallLimit}}, MaxRetries: tries,
+		Creds: newKeyChain(), Transport: askingTwice{wary{impatient{transport, stallLimit}}}, MaxRetries: tries,
 	})
 	return &bucket{client, name, prefix}, err
 }
@@ -72,8 +73,11 @@ func isServer(u *url.URL) bool {
 
 func (b *bucket) String() string { return strings.TrimSuffix(s3Scheme+b.name+"/"+b.prefix, "/") }
 
-// The library takes any 404 for a missing object. But a balancer says that too, while the server behind it is away.
+// The library takes any 404 to a HEAD for a missing object. But a balancer says that too, while the server behind it is away.
 var errBare404 = errors.New("404 Not Found, with no S3 error: perhaps a balancer has lost the server")
+
+// refusals are the codes that say what an operator must change. Any other failure may pass.
+var refusals = []string{minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch, minio.InvalidBucketName, minio.InvalidObjectState}
 
 // explain names the object in an error, and wraps the errors of package fs.
 func (b *bucket) explain(name string, err error) error {
@@ -81,13 +85,12 @@ func (b *bucket) explain(name string, err error) error {
 	case err == nil:
 		return nil
 	case response.Code == minio.NoSuchKey && response.XMLName.Local == "":
-		err = errBare404
+		err = away{errBare404}
 	case response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
 	case response.StatusCode == http.StatusPreconditionFailed:
 		err = fs.ErrExist
-	}
-	if status := minio.ToErrorResponse(err).StatusCode; status >= 500 || status == http.StatusTooManyRequests || err == errBare404 || errors.As(err, new(*url.Error)) {
+	case !slices.Contains(refusals, response.Code):
 		err = away{err}
 	}
 	return fmt.Errorf("%s/%s: %w", b, name, err)
@@ -168,7 +171,9 @@ func (b *bucket) List(ctx context.Context, folder, after string) iter.Seq2[strin
 		}
 		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 			name, err := strings.TrimPrefix(object.Key, b.prefix), object.Err
-			if err == nil && name <= after {
+			if err == nil && !strings.HasPrefix(object.Key, options.Prefix) {
+				err = fmt.Errorf("the server lists %s, which is not in that folder", object.Key)
+			} else if err == nil && name <= after {
 				err = fmt.Errorf("the server lists %s after %s, and an archive needs one that lists in order", name, after)
 			}
 			if err != nil {
@@ -180,7 +185,7 @@ func (b *bucket) List(ctx context.Context, folder, after string) iter.Seq2[strin
 			}
 		}
 		if ctx.Err() != nil { // the library may then end the list as if it were whole
-			yield("", context.Cause(ctx))
+			yield("", b.explain(folder, context.Cause(ctx)))
 		}
 	}
 }

@@ -47,6 +47,7 @@ func served(t *testing.T, stallLimit time.Duration, handle http.HandlerFunc) Sto
 // takeUpload answers each step of an upload in parts, as a bucket with Object Lock does.
 func takeUpload(w http.ResponseWriter, r *http.Request) {
 	io.Copy(io.Discard, r.Body)
+	w.Header().Set("ETag", `"tag"`)
 	switch {
 	case r.Method == http.MethodPut && r.Header.Get("Content-Md5") == "":
 		w.WriteHeader(http.StatusBadRequest)
@@ -158,7 +159,10 @@ func TestAnEndpointNamesOnlyAServer(t *testing.T) {
 
 func TestNoRequestGoesUnsigned(t *testing.T) {
 	var signature atomic.Value
-	s := served(t, stallLimit, func(_ http.ResponseWriter, r *http.Request) { signature.Store(r.Header.Get("Authorization")) })
+	s := served(t, stallLimit, func(w http.ResponseWriter, r *http.Request) {
+		signature.Store(r.Header.Get("Authorization"))
+		takeUpload(w, r)
+	})
 	wantError := func(text string) {
 		t.Helper()
 		if err := s.Create(t.Context(), "a", nil); err == nil || !strings.Contains(err.Error(), text) || signature.Load() != nil {
