@@ -868,7 +868,7 @@ type PositionRequest struct {
 	// The ids of up to 16,384 other sequences, one after another. The reply says which have begun.
 	Others []byte `protobuf:"bytes,2,opt,name=others,proto3" json:"others,omitempty"`
 	// If it is above 1, the id is not a sequence's, and is to stand for this number for at least thirty days, unless it
-	// stands for another already. The reply's ran is the number that it stands for. Below format level 5, that is 0.
+	// stands for another already. The reply's ran is the number that it stands for.
 	Claim         uint64 `protobuf:"fixed64,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -940,7 +940,7 @@ type PositionReply struct {
 	Skipped uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// The places among the request's others, from 0, of those that have begun.
 	Begun []uint32 `protobuf:"varint,7,rep,packed,name=begun,proto3" json:"begun,omitempty"`
-	// The cluster's format level. Releases before 1.4.0 leave it out.
+	// The cluster's format level.
 	Level         uint32 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3108,7 +3108,7 @@ type Activation struct {
 	At int64 `protobuf:"fixed64,8,opt,name=at,proto3" json:"at,omitempty"`
 	// Keep each row as it was before its conversion, for a later conversion to read.
 	KeepOld bool `protobuf:"varint,12,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
-	// Go ahead even if a scheduled upgrade would then never come. Otherwise, from format level 5, that is refused as schedule_voided.
+	// Go ahead even if a scheduled upgrade would then never come. Otherwise that is refused as schedule_voided.
 	VoidSchedule  bool `protobuf:"varint,13,opt,name=void_schedule,json=voidSchedule,proto3" json:"void_schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

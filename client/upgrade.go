@@ -49,8 +49,8 @@ type UpgradeOptions struct {
 	Rehearsal string
 	// Probation replaces the usual terms, by which 100 of the first 10,000 calls may fail.
 	Probation *Terms
-	// ExpectRise names methods that are meant to decline or fail more calls than before. From format level 4 on,
-	// a jump in any other method's share of those fails the probation. It is off because such a jump is usually a bug.
+	// ExpectRise names methods that are meant to decline or fail more calls than before.
+	// A jump in any other method's share of those fails the probation. It is off because such a jump is usually a bug.
 	// Set it for rules that are stricter on purpose. See docs/after-an-upgrade.md and journal/watching-declines.md.
 	ExpectRise []string
 	// At, unless zero, only schedules the activation, for this time on the cluster's clock.

@@ -4,7 +4,7 @@ groups:
   - name: rulebook
     rules:
       - alert: RulebookNotServing
-        # An observer of release 1.3.0 cannot tell that the voters' disks hang. Only voters have peers.
+        # The second form goes by the voters alone, since only they have peers.
         expr: absent(rulebook_serving == 1) or max(rulebook_serving and on (instance) rulebook_peer_reachable) == 0
         for: 30s
         labels: {severity: page}
@@ -72,8 +72,7 @@ groups:
 
       - alert: RulebookArchiveBehind
         # One replica that has not heard from the archiver is no reason to wake anyone.
-        # The second form is for replicas before release 1.4.0, which do not name the archive.
-        expr: min by (archive) (rulebook_archive_behind_seconds) > 10 or on () min(rulebook_archive_lag_seconds and rulebook_archives > 0) > 10
+        expr: min by (archive) (rulebook_archive_behind_seconds) > 10
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The archive is {{ $value | humanizeDuration }} behind. `rulebook status` says why."}

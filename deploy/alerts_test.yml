@@ -181,7 +181,7 @@ tests:
     input_series:
       - {series: 'rulebook_serving{instance="a1"}', values: 1x12}
       - {series: 'rulebook_archives{instance="a1"}', values: 1x7 0x4}
-      - {series: 'rulebook_archive_lag_seconds{instance="a1"}', values: 1x3 60+60x3 0x4}
+      - {series: 'rulebook_archive_behind_seconds{instance="a1", archive="far"}', values: 1x3 60+60x3 stale}
     promql_expr_test:
       - {eval_time: 3m, expr: 'ALERTS', exp_samples: []}
       - eval_time: 7m

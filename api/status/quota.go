@@ -28,7 +28,7 @@ func Each(quotas []Quota) (records, receipts, longReceipts Quota) {
 // Overdraft is the part of their quota, one in so many, by which receipts, or records that are converted, may exceed it.
 const Overdraft = 8
 
-// LargestLoan returns by how much short-lived receipts may exceed their quota from format level 5, while one caller
+// LargestLoan returns by how much short-lived receipts may exceed their quota, while one caller
 // holds most of it. It takes the room that the records have left in theirs, so the state still fits where the quotas do.
 func LargestLoan(quota, roomOfRecords int64) int64 { return max(min(quota/2, roomOfRecords), 0) }
 

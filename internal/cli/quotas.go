@@ -23,7 +23,7 @@ type quotasCommand struct {
 	Receipts     quota `placeholder:"SIZE" xor:"receipts" help:"Let the answers that are kept for resends take this much."`
 	LongReceipts quota `placeholder:"SIZE" xor:"long" help:"The same for answers that are kept for over six minutes, and for batches."`
 	// Fit uses all the memory that the replicas have, with no arithmetic. It is off because it replaces quotas that someone may have chosen.
-	// Set it after a move to other machines, or a raise to level 4. It gains no speed. See journal/quotas-that-fit.md.
+	// Set it after a move to other machines. It gains no speed. See journal/quotas-that-fit.md.
 	Fit bool `xor:"records,receipts,long" help:"Set all three to the largest that fit the replica with the least memory."`
 	target
 }

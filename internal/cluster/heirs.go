@@ -10,7 +10,6 @@ import (
 // PastNames is what a restored state knows of the old cluster's names.
 type PastNames struct {
 	Revoked, HasReceipts func(name string) bool
-	Successors           bool // may call
 }
 
 // AvoidRevoked follows Init for a cluster whose state comes from a backup. If operator or caller is revoked in that, its folder gets another name.
@@ -50,7 +49,7 @@ func (past PastNames) heirOf(role Role) string {
 	for past.Revoked(names[len(names)-1]) {
 		names = append(names, fmt.Sprint(role, "-", len(names)+1))
 	}
-	if role != Caller || !past.Successors {
+	if role != Caller {
 		return names[len(names)-1]
 	}
 	used := slices.DeleteFunc(names, func(name string) bool { return !past.HasReceipts(name) })

@@ -12,17 +12,15 @@ func TestARestoredCallerKeepsItsKeys(t *testing.T) {
 	}
 	for _, c := range []struct {
 		revoked, withReceipts string
-		successors            bool
 		want                  string
 	}{
-		{"", "caller", true, "caller"},
-		{"caller caller+2", "caller", true, "caller+3"},
-		{"caller", "caller", false, "caller-2"},
-		{"caller", "caller caller-2", true, ""},
-		{"caller", "caller-2", true, "caller-2"},
-		{"caller caller-2", "caller-2", true, "caller-2+2"},
+		{"", "caller", "caller"},
+		{"caller caller+2", "caller", "caller+3"},
+		{"caller", "caller caller-2", ""},
+		{"caller", "caller-2", "caller-2"},
+		{"caller caller-2", "caller-2", "caller-2+2"},
 	} {
-		if got := (PastNames{among(c.revoked), among(c.withReceipts), c.successors}).heirOf(Caller); got != c.want {
+		if got := (PastNames{among(c.revoked), among(c.withReceipts)}).heirOf(Caller); got != c.want {
 			t.Errorf("%+v: got %s", c, got)
 		}
 	}

@@ -21,6 +21,7 @@
 //
 //	go test ./internal/proof/levels -record N
 //
+// Do that at the release, and raise the constant released. An earlier script needs the source of its own release.
 // A level that no release has yet may still change. After each such change, delete its folder, record it again, and commit that:
 //
 //	rm -r internal/proof/levels/testdata/level-N

@@ -13,7 +13,7 @@ type Room struct {
 	MemoryFull  bool   // it may gain no records
 	// MemoryBlame is the alarm to tell callers, if memory and not disk is why they are refused. It outlasts the shortage, as the ceiling does.
 	MemoryBlame string
-	// Unbounded says that it is full, and no ceiling holds it yet. A leader of release 1.3.0 sets none for memory.
+	// Unbounded says that it is full, and no ceiling holds it yet.
 	Unbounded bool
 	// DisksShort says that they need a ceiling, and DisksFull that the log is about to fill those that the majority needs.
 	DisksShort, DisksFull bool

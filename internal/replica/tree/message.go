@@ -79,11 +79,11 @@ type Stock struct {
 	Time int64
 	// Limit is how many commands each client may have unanswered.
 	Limit int
-	// Smallest is the voter with the least memory. Releases before 1.3.0 leave it out.
+	// Smallest is the voter with the least memory.
 	Smallest status.Machine `json:",omitzero"`
 	// DisksFull says that the voters admit no calls, for want of room. Those releases leave it out too.
 	DisksFull bool `json:",omitempty"`
-	// StalledBy is the root's status.Status.StalledBy. Releases before 1.4.0 leave it out.
+	// StalledBy is the root's status.Status.StalledBy.
 	StalledBy []string `json:",omitempty"`
 	// The log is final from Base to Last.
 	Base, Last, Snapshot uint64
