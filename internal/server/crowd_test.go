@@ -1,29 +1,54 @@
-package server
+package server_test
 
 import (
+	"log/slog"
+	"net"
+	"strings"
 	"testing"
 
-	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/replica/govern"
+	"example.com/rulebook/internal/server"
+	"example.com/rulebook/internal/server/servertest"
 )
 
-type withOneJob struct{ Backend }
+// A closed connection would come back with a handshake and all its calls, so open calls alone must close none.
+func TestOpenCallsAreRefusedBeforeTheyFillTheBudget(t *testing.T) {
+	t.Parallel()
+	const budget, calls = 4 << 20, 1000 // which would take twice that
+	cluster := servertest.Start(t, true, "a")
+	backend := detained{cluster.Replicas[0].Node, make(chan func(), calls)}
+	s := server.New(server.Config{Backend: backend, Credentials: cluster.Credentials(t, "a1"), Log: slog.New(slog.DiscardHandler), Budget: budget})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go s.Serve(listener)
+	defer s.Stop()
 
-func (withOneJob) Catalog() *machine.Catalog {
-	return &machine.Catalog{Registry: &machine.Registry{Jobs: []machine.JobRun{{ID: "old"}}}}
-}
-
-func TestOnlyANewJobNeedsRoom(t *testing.T) {
-	s := &Server{backend: withOneJob{}, advice: new(govern.Advice)}
-	for _, c := range []struct {
-		id          string
-		bytes, room int64
-		refused     bool
-	}{{"new", 5000, 5000, false}, {"new", 5001, 5000, true}, {"old", 5001, 5000, false}, {"small", 1000, -1, false}} {
-		s.advice.SetRoom(govern.Room{ForCatalog: c.room})
-		job := machine.Command{Kind: machine.Job, Name: "gift", JobID: c.id, Args: make([]byte, c.bytes)}
-		if refusal := s.wouldCrowd(job.Append(nil)); (refusal != nil) != c.refused {
-			t.Errorf("%+v got %v", c, refusal)
+	// start returns once a call has been taken, or has ended, and then says how.
+	start := func(c curl) string {
+		ended := make(chan string, 1)
+		go func() {
+			got, _ := c.do("POST /v1/call/add", `{"account": "ann"}`)
+			ended <- got
+		}()
+		select {
+		case <-backend.waiting:
+			return "taken"
+		case got := <-ended:
+			return got
 		}
+	}
+	busy := speaking(t, 2, listener.Addr().String(), cluster.Credentials(t, "caller").ClientTLS(""))
+	for range calls {
+		if got := start(busy); got != "taken" && !strings.HasPrefix(got, `503 {"code":"overloaded"`) {
+			t.Fatalf("got %q", got)
+		} else if got != "taken" {
+			break
+		}
+	}
+	other := speaking(t, 2, listener.Addr().String(), cluster.Credentials(t, "operator").ClientTLS(""))
+	if got := start(other); got != "taken" {
+		t.Errorf("another caller got %q", got)
+	}
+	if n := metric(t, other, "rulebook_evictions_total"); n != 0 {
+		t.Errorf("%d connections were closed", n)
 	}
 }
