@@ -88,6 +88,7 @@ func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) {
 	}
 	defer reader.Close()
 	w.Header().Set("Content-Type", "application/x-ndjson")
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds lines back until they fill its buffer
 	if r.Method == http.MethodHead {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -66,7 +67,7 @@ func (s *Server) newHTTP() *http.Server {
 		handler = OnlyAsLoopback(handler)
 	}
 	return &http.Server{
-		Handler:        paced(handler),
+		Handler:        s.outlastHalfClose(paced(handler)),
 		ReadTimeout:    requestWithin,
 		WriteTimeout:   requestWithin + 2*answerWithin,
 		IdleTimeout:    idleWithin,
@@ -83,6 +84,21 @@ func wellQueried(next http.Handler) http.Handler {
 			refusal := refuse(api.CodeBadRequest, "the query is malformed (%v): in a value, write ; as %%3B and %% as %%25", err)
 			endpoint(func(*http.Request) (any, *api.Refusal) { return nil, refusal }).ServeHTTP(w, r)
 			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// outlastHalfClose keeps serving a client of HTTP/1 that has closed only its own side, as nc does after its request.
+// net/http takes that for gone, and ends the request's context. One that has really gone is found when its answer is written.
+func (s *Server) outlastHalfClose(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor == 1 {
+			ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+			defer cancel()
+			defer context.AfterFunc(connOfRequest(r).untilCut, cancel)()
+			defer context.AfterFunc(s.stopped, cancel)()
+			r = r.WithContext(ctx)
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -110,12 +126,13 @@ func paced(next http.Handler) http.Handler {
 
 // OnlyAsLoopback refuses a page whose own name has been pointed at loopback, which
 // a browser takes for the same site. Under TLS the certificate's names do that.
+// A request that names no host, as a load balancer's check may, is not a browser's.
 func OnlyAsLoopback(next http.Handler) http.Handler {
 	stranger := endpoint(func(r *http.Request) (any, *api.Refusal) {
 		return nil, refuse(api.CodeForbidden, "without credentials, a replica answers only to localhost or 127.0.0.1, and not to %q", r.Host)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if namesLoopback(r.Host) {
+		if r.Host == "" || namesLoopback(r.Host) {
 			next.ServeHTTP(w, r)
 		} else {
 			stranger.ServeHTTP(w, r)
@@ -125,7 +142,7 @@ func OnlyAsLoopback(next http.Handler) http.Handler {
 
 func namesLoopback(address string) bool {
 	host := (&url.URL{Host: address}).Hostname()
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
 // endpoint answers with JSON, whether it succeeds or not.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxOpening bounds what a client may send up to the end of its first request's headers.
+	// maxOpening bounds what is read in search of the first request. One with longer headers is none that gRPC would take.
 	maxOpening = 2 * maxHeaderBytes
 	// What HTTP/2 starts with.
 	hpackTableBytes, firstWindow = 4096, 1<<16 - 1
@@ -31,7 +31,8 @@ func sortHTTP2(c net.Conn, hold func(bytes int)) (untouched net.Conn, isGRPC boo
 	acks, window := 0, int64(firstWindow)
 	charge := &charge{hold: hold}
 	defer func() { hold(-charge.held) }()
-	read := io.TeeReader(io.LimitReader(c, maxOpening), io.MultiWriter(&opening, charge))
+	limited := &io.LimitedReader{R: c, N: maxOpening}
+	read := io.TeeReader(limited, io.MultiWriter(&opening, charge))
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(read, preface); err != nil || string(preface) != http2.ClientPreface {
 		return nil, false, errors.Join(err, errNoPreface)
@@ -77,6 +78,9 @@ func sortHTTP2(c net.Conn, hold func(bytes int)) (untouched net.Conn, isGRPC boo
 		case *http2.MetaHeadersFrame:
 			return replay(), asksForGRPC(frame), nil
 		}
+	}
+	if limited.N == 0 {
+		return replay(), false, nil
 	}
 	return nil, false, err
 }

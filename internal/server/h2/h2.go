@@ -43,7 +43,7 @@ const requestBytes = 8 << 10
 // Limits bound one connection.
 type Limits struct {
 	MaxRequests    int // at once
-	MaxHeaderBytes int
+	MaxHeaderBytes int // a request with more gets 431
 	// A longer body is cut off after one more byte, and the request is served as it is once the rest has been read, or much of it.
 	MaxBodyBytes int
 

@@ -380,3 +380,15 @@ func FuzzFrames(f *testing.F) {
 		})
 	})
 }
+
+func TestHeadersAreChargedForUntilTheyEndAndAreBounded(t *testing.T) {
+	play(t, func(p *peer) {
+		p.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
+		for range mostBlockBytes / frameBytes {
+			p.WriteContinuation(1, false, make([]byte, frameBytes))
+		}
+		p.wantHeld(mostBlockBytes, 2*mostBlockBytes)
+		p.WriteContinuation(1, true, []byte{0})
+		p.want("GOAWAY ENHANCE_YOUR_CALM")
+	})
+}

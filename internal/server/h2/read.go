@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -29,7 +30,7 @@ func (c *connection) read() {
 	frames := http2.NewFramer(nil, in)
 	frames.SetReuseFrames()
 	frames.SetMaxReadFrameSize(frameBytes)
-	frames.ReadMetaHeaders, frames.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), uint32(c.MaxHeaderBytes)
+	headers := newHeaderReader(c.MaxHeaderBytes, c.Hold)
 	preface := make([]byte, len(http2.ClientPreface))
 	_, err := io.ReadFull(in, preface)
 	if err == nil && string(preface) != http2.ClientPreface {
@@ -38,7 +39,7 @@ func (c *connection) read() {
 	for err == nil {
 		var whole *Request
 		opened := c.opened
-		switch whole, err = c.process(frames.ReadFrame()); {
+		switch whole, err = c.process(headers.join(frames.ReadFrame())); {
 		case whole != nil:
 			if !c.Take(whole) {
 				c.handle(whole)
@@ -146,15 +147,26 @@ func (c *connection) open(f *http2.MetaHeadersFrame) (*Request, error) {
 		return nil, http2.StreamError{StreamID: r.id, Code: http2.ErrCodeProtocol}
 	}
 	c.requests[r.id], c.latest, c.usedAt = r, r.id, r.since
-	c.opened++
 	bytes := requestBytes
 	for _, field := range f.Fields {
 		bytes += int(field.Size())
 	}
-	if r.hold(bytes); f.Truncated {
+	r.hold(bytes)
+	if f.Truncated {
 		r.more = !f.StreamEnded()
 		c.respond(r, Response{Status: http.StatusRequestHeaderFieldsTooLarge})
 		return nil, nil
+	}
+	c.opened++
+	switch {
+	case f.StreamEnded():
+	case r.Method == http.MethodGet || r.Method == http.MethodHead: // Its body means nothing, and its client may never end it.
+		r.stage = serving
+		return r, nil
+	case strings.EqualFold(r.Header("expect"), "100-continue"):
+		c.block.Reset()
+		c.headers.WriteField(Field{Name: ":status", Value: "100"})
+		c.sendBlock(r.id, false)
 	}
 	return c.gather(r.id, nil, f.StreamEnded())
 }
@@ -165,7 +177,7 @@ func forbidden(field hpack.HeaderField) bool {
 	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
 		return true
 	}
-	return field.Name == "te" && field.Value != "trailers"
+	return field.Name == "te" && field.Value != "" && !strings.EqualFold(field.Value, "trailers")
 }
 
 // gather adds to a request's body, and returns the request once it is whole or too long.
@@ -193,12 +205,22 @@ func (c *connection) gather(id uint32, data []byte, last bool) (*Request, error)
 		if r.more {
 			return nil, nil
 		}
-		if length := r.Header("content-length"); length != "" && length != strconv.Itoa(len(r.Body)) {
+		if !r.hasStatedLength() {
 			return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 		}
 	}
 	r.stage = serving
 	return r, nil
+}
+
+// hasStatedLength reports whether the body is as long as the request says, if it says.
+func (r *Message) hasStatedLength() bool {
+	stated := r.Header("content-length")
+	if stated == "" {
+		return true
+	}
+	length, err := strconv.ParseUint(stated, 10, 63)
+	return err == nil && length == uint64(len(r.Body))
 }
 
 // widen lets more be sent on a stream, or with id 0 on the connection.

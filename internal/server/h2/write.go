@@ -143,12 +143,17 @@ func (c *connection) sendHeaders(r *Request, response Response, last bool) {
 	for _, field := range response.Header {
 		c.headers.WriteField(field)
 	}
+	c.sendBlock(r.id, last)
+}
+
+// sendBlock sends the headers that have been encoded.
+func (c *connection) sendBlock(id uint32, last bool) {
 	c.frames.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: r.id, BlockFragment: c.block.Next(frameBytes), EndHeaders: c.block.Len() == 0, EndStream: last,
+		StreamID: id, BlockFragment: c.block.Next(frameBytes), EndHeaders: c.block.Len() == 0, EndStream: last,
 	})
 	for c.block.Len() > 0 {
 		fragment := c.block.Next(frameBytes)
-		c.frames.WriteContinuation(r.id, c.block.Len() == 0, fragment)
+		c.frames.WriteContinuation(id, c.block.Len() == 0, fragment)
 	}
 }
 
