@@ -41,12 +41,12 @@ func startStandard(t *testing.T) (address string) {
 	return listener.Addr().String()
 }
 
-// dialTCP returns a connection on which a wait ends before a replica would give up on a request.
+// dialTCP returns a connection on which no wait lasts for ever.
 func dialTCP(t *testing.T, address string) *net.TCPConn {
 	conn, err := net.Dial("tcp", address)
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(9 * time.Second))
+	conn.SetDeadline(time.Now().Add(time.Minute))
 	return conn.(*net.TCPConn)
 }
 

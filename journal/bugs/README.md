@@ -639,6 +639,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`unsafe_fallback` passed a new build of the unsafe rules, and trusted a stale layout](unsafe-fallback-misses-a-new-build.md)
 - [`unsafe_fallback` trusted a version that had failed its probation and stayed](unsafe-fallback-trusts-a-failed-version.md)
 - [A restore to an index gave a state that the cluster never had](until-index-is-never-checked.md)
+- [Legal but unusual HTTP requests hung, were refused, or cost other calls their answers](unusual-http-requests.md)
 - [`upgrade` said that the rules were not changed, and then a stray copy changed them](upgrade-forgets-a-stray-copy.md)
 - [An upgrade put off every expiry by a year](upgrade-from-130s-v6-voids-every-notice.md)
 - [An upgrade from release 1.3.0's v6 put off every notice](upgrade-puts-off-the-notices-of-1.3.0.md)

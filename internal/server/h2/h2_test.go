@@ -392,3 +392,13 @@ func TestHeadersAreChargedForUntilTheyEndAndAreBounded(t *testing.T) {
 		p.want("GOAWAY ENHANCE_YOUR_CALM")
 	})
 }
+
+func TestAGETIsServedWithoutWaitingForItsEnd(t *testing.T) {
+	play(t, func(p *peer) {
+		began := time.Now()
+		p.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte("\x82\x86\x04\x06/count"), EndHeaders: true}) // GET, http, and a path
+		if p.want("HEADERS", "DATA 1", "RST_STREAM NO_ERROR"); time.Since(began) > 0 {
+			t.Errorf("it waited for %v", time.Since(began))
+		}
+	})
+}
