@@ -99,6 +99,7 @@ type metrics struct {
 	descs    []*prometheus.Desc
 
 	lanes     [loop.Lanes]prometheus.Observer
+	stages    stageTimers
 	snapshots *prometheus.CounterVec
 }
 
@@ -111,6 +112,7 @@ func newMetrics(n *Node, cfg Config) *metrics {
 	m.lanes[loop.MachineLane] = m.timer("execute", "Executing a run of batches, or loading the state.", 100*time.Microsecond)
 	m.lanes[loop.SnapshotLane] = m.timer("snapshot", "Writing, checking or fetching a snapshot.", 10*time.Millisecond)
 	m.lanes[loop.CompileLane] = m.timer("compile", "Compiling a staged module.", 10*time.Millisecond)
+	m.stages = newStageTimers(m.registry)
 	m.snapshots = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rulebook_snapshots_total", Help: "The snapshots that it has made or copied, or failed to.",
 	}, []string{"result"})

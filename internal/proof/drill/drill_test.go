@@ -17,6 +17,7 @@ import (
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/proof/rig"
+	"example.com/rulebook/internal/replica/order"
 )
 
 func TestMain(m *testing.M) {
@@ -31,6 +32,7 @@ func TestSmoke(t *testing.T) {
 		t.Errorf("%d commands met a refusal", result.Refused)
 	}
 	mustHaveFloors(t, result)
+	mustHaveStages(t, result)
 	text, err := json.Marshal(result)
 	var fields map[string]any
 	if err != nil || json.Unmarshal(text, &fields) != nil {
@@ -54,6 +56,21 @@ func mustHaveFloors(t *testing.T, result *report.Result) {
 		if floor < rig.RoundTrip("A", "C") || floor == figures.Forever || w.ReplicaCores == 0 || len(w.Leaders) == 0 {
 			t.Errorf("a window is %+v", w)
 		}
+	}
+}
+
+// mustHaveStages requires every stage to take some time. No majority is nearer than site B, and the voters must have counted that wait.
+func mustHaveStages(t *testing.T, result *report.Result) {
+	t.Helper()
+	var sum time.Duration
+	stages := result.Windows[1].Stages
+	for _, s := range stages {
+		if sum += time.Duration(s.Mean); s.Mean <= 0 {
+			t.Errorf("a stage is %+v", s)
+		}
+	}
+	if len(stages) != int(order.Stages) || sum < rig.RoundTrip("A", "B") || sum > time.Duration(result.Max) {
+		t.Errorf("the stages are %+v", stages)
 	}
 }
 

@@ -48,6 +48,7 @@ func (d *drill) measure(ctx context.Context) error {
 	d.addFloor(r.EachSecond, time.Second)
 	r.Floor = sumUpFloor(r.Windows, d.declaredFaults())
 	addCores(r, d.readings)
+	addStages(r.Windows, d.readings, d.direct.Replicas)
 	r.Unknown, r.LeastServed = tally.Unknown, leastServed(r.Windows)
 	r.Overload = overload(tally, d.File.Clients)
 	r.WorstWindowP99, r.WorstSlidingWindowP99 = worstWindow(tally, r.Upgrades, figures.Window), worstWindow(tally, r.Upgrades, time.Second)

@@ -14,8 +14,9 @@ import (
 
 // A reading is what a replica had used by some time. It is zero if the replica did not say.
 type reading struct {
-	at  time.Time
-	cpu time.Duration
+	at      time.Time
+	cpu     time.Duration
+	metrics watch.Metrics // only of a voter
 }
 
 // takeReadings reads the replicas when the load starts, and at the end of each window.
@@ -31,20 +32,23 @@ func (d *drill) takeReadings(ctx context.Context) {
 	}
 }
 
-// read asks the kernel about the drill's own replicas, which it knows even while they are stopped. Voters elsewhere are asked themselves.
-func (d *drill) read(ctx context.Context, meters *watch.Meters) (readings []reading) {
+// read asks the kernel about the drill's own replicas, which it knows even while they are stopped. The rest comes from the voters' metrics.
+func (d *drill) read(ctx context.Context, meters *watch.Meters) []reading {
+	readings := make([]reading, len(d.replicas()))
 	if d.cluster != nil {
-		for _, r := range d.cluster.Replicas {
-			readings = append(readings, reading{time.Now(), r.Usage().CPU})
+		for i, r := range d.cluster.Replicas {
+			readings[i] = reading{at: time.Now(), cpu: r.Usage().CPU}
 		}
-		return readings
 	}
-	readings = make([]reading, len(d.direct.Replicas))
 	var all sync.WaitGroup
-	for i := range readings {
+	for i := range d.direct.Replicas {
 		all.Go(func() {
-			if metrics, err := meters.Read(ctx, i); err == nil {
-				readings[i] = reading{time.Now(), metrics.CPU}
+			metrics, err := meters.Read(ctx, i)
+			if err != nil {
+				return
+			}
+			if readings[i].metrics = metrics; d.cluster == nil {
+				readings[i].at, readings[i].cpu = time.Now(), metrics.CPU
 			}
 		})
 	}

@@ -1,7 +1,9 @@
 package govern
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -39,6 +41,15 @@ func (m *Meter) Logged(now time.Duration, last, executed uint64) {
 	if m.arrivals = m.arrivals[:n]; last > executed && (n == 0 || m.arrivals[n-1].batch < last) {
 		m.arrivals = append(m.arrivals, arrival{last, now})
 	}
+}
+
+// Arrival returns when the log reached a batch that was not executed at the last call of Logged, or 0 if it had not.
+func (m *Meter) Arrival(batch uint64) time.Duration {
+	i, _ := slices.BinarySearchFunc(m.arrivals, batch, func(a arrival, batch uint64) int { return cmp.Compare(a.batch, batch) })
+	if i == len(m.arrivals) {
+		return 0
+	}
+	return m.arrivals[i].at
 }
 
 // Begin notes the start of a turn of executing.

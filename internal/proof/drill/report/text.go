@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -28,6 +29,7 @@ func (r *Result) lines() []line {
 	add("wait", "p50 %v, p99 %v, longest %v", r.P50, r.P99, r.Max)
 	add("worst 5 s", "write p99 %v, or %v in a sliding window", r.WorstWindowP99, r.WorstSlidingWindowP99)
 	add("floor", "%v", r.Floor)
+	lines = append(lines, r.stageLines()...)
 	add("fairness", "the least-served client got %v of the mean, in the worst window", r.LeastServed)
 	if r.Shed > 0 {
 		add("shed", "%s were dropped when refused; the waits are those of the rest", Count(r.Shed))
@@ -93,6 +95,22 @@ func (r *Result) lines() []line {
 	}
 	if r.Logs != "" {
 		add("logs", "%s", r.Logs)
+	}
+	return lines
+}
+
+// stageLines sets the stages of the worst window that has them beside those of the best, which shows what is only distance.
+func (r *Result) stageLines() []line {
+	timed := slices.DeleteFunc(slices.Clone(r.Windows), func(w Window) bool { return len(w.Stages) == 0 })
+	if len(timed) == 0 {
+		return nil
+	}
+	byWait := func(a, b Window) int { return cmp.Compare(a.WriteP99, b.WriteP99) }
+	worst, best := slices.MaxFunc(timed, byWait), slices.MinFunc(timed, byWait)
+	lines := []line{{"stages", fmt.Sprintf("of the worst window, from %v, and of the best, from %v", worst.At, best.At)}}
+	for i, s := range worst.Stages[:min(len(worst.Stages), len(best.Stages))] {
+		lines = append(lines, line{"  " + s.Name, fmt.Sprintf("mean %v, p99 within %v, slowest at %s with a mean of %v; %v and %v in the best",
+			s.Mean, s.P99Within, s.Slowest, s.SlowestMean, best.Stages[i].Mean, best.Stages[i].P99Within)})
 	}
 	return lines
 }

@@ -22,6 +22,17 @@ type Meters struct {
 type Metrics struct {
 	// CPU is the processor time of the replica's process.
 	CPU time.Duration
+	// Started is when that began, and with it every count.
+	Started float64
+	// Stages are the parts of its calls' waits, by name. Releases before 1.5.0 have none.
+	Stages map[string]Histogram
+}
+
+// Histogram counts waits, and sums them.
+type Histogram struct {
+	Count   int
+	Seconds float64
+	Within  map[float64]int // by a bound in seconds
 }
 
 // NewMeters returns Meters for the replicas of a configuration, which must be closed.
@@ -50,14 +61,25 @@ func (m *Meters) Read(ctx context.Context, replica int) (Metrics, error) {
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
-	var metrics Metrics
+	metrics := Metrics{Stages: map[string]Histogram{}}
 	for _, cpu := range families["process_cpu_seconds_total"].GetMetric() {
-		metrics.CPU = seconds(cpu.GetCounter().GetValue())
+		metrics.CPU = time.Duration(cpu.GetCounter().GetValue() * float64(time.Second))
+	}
+	for _, start := range families["process_start_time_seconds"].GetMetric() {
+		metrics.Started = start.GetGauge().GetValue()
+	}
+	for _, stage := range families["rulebook_stage_seconds"].GetMetric() {
+		given := stage.GetHistogram()
+		h := Histogram{Count: int(given.GetSampleCount()), Seconds: given.GetSampleSum(), Within: map[float64]int{}}
+		for _, bucket := range given.GetBucket() {
+			h.Within[bucket.GetUpperBound()] = int(bucket.GetCumulativeCount())
+		}
+		for _, label := range stage.GetLabel() {
+			metrics.Stages[label.GetValue()] = h
+		}
 	}
 	return metrics, err
 }
-
-func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 // Close closes its connections.
 func (m *Meters) Close() {
