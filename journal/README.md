@@ -198,6 +198,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The drill's load](drill-load.md): what its clients and proxies cost, and single-threaded processes that lost.
 - [Three sites on one machine](drill-network.md): delaying proxies, and their error.
 - [The floor](the-floor.md): probes that do no work, noise and starvation, and a snapshot in every rewrite.
+- [Waits by stage](waits-by-stage.md): sampling calls and not batches, and what no stage sees.
 
 **Mending it**
 
