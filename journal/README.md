@@ -188,6 +188,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Reading it afresh](reading-it-afresh.md): what a newcomer reshaped, and what stayed.
 - [Words for strangers](words.md): why the documents were rewritten, and which names changed or stayed.
 - [A faster CI](a-faster-ci.md): where the hour went, a cache for tests alone, and lanes on their own cores.
+- [Retired tests](retired-tests.md): how a test that vanishes is noticed, and what became of each.
 - [The simulator](simulator.md): seeds, stories and planted bugs.
 - [An hour's soak, new seeds and fuzzing](soak-seeds-and-fuzzing.md): what stayed level, one wrong check, and three small finds.
 - [Waits that nobody had explained](waits-that-nobody-had-explained.md): which were overload, and which is still unknown.

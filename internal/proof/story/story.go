@@ -90,6 +90,9 @@ func Build(dest, pkg string, tags ...string) error {
 
 // Run runs the scripts that params name. They get this package's verbs and setting, before any that params add.
 func Run(t *testing.T, params testscript.Params) {
+	if testing.Short() {
+		params = shorten(t, params)
+	}
 	if err := buildPrograms(); err != nil {
 		t.Fatal(err)
 	}

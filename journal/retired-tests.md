@@ -1,0 +1,9 @@
+# Retired tests
+
+A fault test was once overwritten by accident, and nobody noticed for a whole release. So `TestNoTestVanishes` follows every test, script and story from the last release on, through the history.
+One that is gone must have a row here. A committed list of all tests would have done too, but every new test would then have had to edit one file.
+
+At a release, move `lastRelease` in that test to the release's commit, and empty this table.
+
+| Gone | Why, and what holds its cases now |
+|---|---|
