@@ -79,13 +79,15 @@ func (v *Version) Plain() protocol.Version {
 	return protocol.Version{
 		Number: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
 		First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: Time(v.ActivatedAt), By: v.By,
-		Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal, Why: v.Why, Restores: v.Restores,
+		Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal, Why: v.Why, Restores: v.Restores, Unproven: v.GetUnproven(),
 		Probation: protocol.Probation{
 			Verdict:       protocol.Verdict(p.GetVerdict()),
 			Terms:         protocol.Terms{Window: p.GetWindow(), Allowed: p.GetAllowed()},
 			Tally:         protocol.Tally{Calls: p.GetCalls(), Failures: p.GetFailures()},
 			ExpectedRises: p.GetExpectedRises(),
 			Jump:          p.GetJump().Plain(),
+			Inconclusive:  p.GetInconclusive(),
+			TrippedBy:     p.GetTrippedBy(),
 		},
 	}
 }

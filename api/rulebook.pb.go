@@ -1988,7 +1988,10 @@ type Version struct {
 	// Absent if it had none.
 	Probation *Probation `protobuf:"bytes,16,opt,name=probation,proto3" json:"probation,omitempty"`
 	// The id of the Activation that brought it about, or zeros.
-	Request       []byte `protobuf:"bytes,17,opt,name=request,proto3" json:"request,omitempty"`
+	Request []byte `protobuf:"bytes,17,opt,name=request,proto3" json:"request,omitempty"`
+	// It has yet to pass its probation, which runs, or would begin again if a probation brought its rules back.
+	// A replica of release 1.4.0 leaves it out.
+	Unproven      *bool `protobuf:"varint,18,opt,name=unproven,proto3,oneof" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2142,6 +2145,13 @@ func (x *Version) GetRequest() []byte {
 	return nil
 }
 
+func (x *Version) GetUnproven() bool {
+	if x != nil && x.Unproven != nil {
+		return *x.Unproven
+	}
+	return false
+}
+
 // Probation is a version's trial: of its first window calls, at most allowed may
 // fail. With one more, the previous rules return.
 type Probation struct {
@@ -2155,8 +2165,12 @@ type Probation struct {
 	Failures uint32 `protobuf:"varint,5,opt,name=failures,proto3" json:"failures,omitempty"`
 	// The methods whose share of declined or failed calls is meant to rise, with commas between them.
 	ExpectedRises string `protobuf:"bytes,6,opt,name=expected_rises,json=expectedRises,proto3" json:"expected_rises,omitempty"`
-	// Present if it failed for a jump in another method's share.
-	Jump          *Jump `protobuf:"bytes,7,opt,name=jump,proto3" json:"jump,omitempty"`
+	// Present if it failed, or is inconclusive, for a jump in another method's share.
+	Jump *Jump `protobuf:"bytes,7,opt,name=jump,proto3" json:"jump,omitempty"`
+	// It has passed a limit, but one untrusted caller or an old flaw may be why. So the version stays, with an alarm.
+	Inconclusive bool `protobuf:"varint,8,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
+	// The sender of the call that passed that limit.
+	TrippedBy     string `protobuf:"bytes,9,opt,name=tripped_by,json=trippedBy,proto3" json:"tripped_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2238,6 +2252,20 @@ func (x *Probation) GetJump() *Jump {
 		return x.Jump
 	}
 	return nil
+}
+
+func (x *Probation) GetInconclusive() bool {
+	if x != nil {
+		return x.Inconclusive
+	}
+	return false
+}
+
+func (x *Probation) GetTrippedBy() string {
+	if x != nil {
+		return x.TrippedBy
+	}
+	return ""
 }
 
 // Jump is a rise in a method's share of declined or failed calls, against the version before.
@@ -2614,8 +2642,10 @@ type ProgressReply struct {
 	Migration *Migration `protobuf:"bytes,3,opt,name=migration,proto3" json:"migration,omitempty"`
 	Schedule  *Schedule  `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// The version whose rules a rollback would bring back, or why there is none.
-	Fallback      *Version `protobuf:"bytes,5,opt,name=fallback,proto3" json:"fallback,omitempty"`
-	Obstacle      string   `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Fallback *Version `protobuf:"bytes,5,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	Obstacle string   `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// The callers that may decide a probation alone, in order.
+	Trusted       []string `protobuf:"bytes,7,rep,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2690,6 +2720,13 @@ func (x *ProgressReply) GetObstacle() string {
 		return x.Obstacle
 	}
 	return ""
+}
+
+func (x *ProgressReply) GetTrusted() []string {
+	if x != nil {
+		return x.Trusted
+	}
+	return nil
 }
 
 // Schedule is an activation that waits for its time.
@@ -3915,6 +3952,76 @@ func (x *SetRelaysReply) GetIndex() uint64 {
 	return 0
 }
 
+type TrustRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A caller's name. It stands for its successors too, such as shop+2.
+	Name     string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Withdraw bool   `protobuf:"varint,2,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustRequest) Reset() {
+	*x = TrustRequest{}
+	mi := &file_rulebook_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustRequest) ProtoMessage() {}
+
+func (x *TrustRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustRequest.ProtoReflect.Descriptor instead.
+func (*TrustRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *TrustRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TrustRequest) GetWithdraw() bool {
+	if x != nil {
+		return x.Withdraw
+	}
+	return false
+}
+
+func (x *TrustRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *TrustRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
 type SetPatienceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A duration of at least five seconds, such as "90s" or "5m", or else "forever".
@@ -3928,7 +4035,7 @@ type SetPatienceRequest struct {
 
 func (x *SetPatienceRequest) Reset() {
 	*x = SetPatienceRequest{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4047,7 @@ func (x *SetPatienceRequest) String() string {
 func (*SetPatienceRequest) ProtoMessage() {}
 
 func (x *SetPatienceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4060,7 @@ func (x *SetPatienceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPatienceRequest.ProtoReflect.Descriptor instead.
 func (*SetPatienceRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetPatienceRequest) GetPatience() string {
@@ -3987,7 +4094,7 @@ type SetPatienceReply struct {
 
 func (x *SetPatienceReply) Reset() {
 	*x = SetPatienceReply{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4106,7 @@ func (x *SetPatienceReply) String() string {
 func (*SetPatienceReply) ProtoMessage() {}
 
 func (x *SetPatienceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4119,7 @@ func (x *SetPatienceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPatienceReply.ProtoReflect.Descriptor instead.
 func (*SetPatienceReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetPatienceReply) GetIndex() uint64 {
@@ -4037,7 +4144,7 @@ type SetQuotasRequest struct {
 
 func (x *SetQuotasRequest) Reset() {
 	*x = SetQuotasRequest{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4156,7 @@ func (x *SetQuotasRequest) String() string {
 func (*SetQuotasRequest) ProtoMessage() {}
 
 func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4169,7 @@ func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetQuotasRequest) GetRecordBytes() int64 {
@@ -4111,7 +4218,7 @@ type SetQuotasReply struct {
 
 func (x *SetQuotasReply) Reset() {
 	*x = SetQuotasReply{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4230,7 @@ func (x *SetQuotasReply) String() string {
 func (*SetQuotasReply) ProtoMessage() {}
 
 func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4243,7 @@ func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
 func (*SetQuotasReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetQuotasReply) GetIndex() uint64 {
@@ -4165,7 +4272,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4284,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4297,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RaiseLevelRequest) GetLevel() uint32 {
@@ -4223,7 +4330,7 @@ type RaiseLevelReply struct {
 
 func (x *RaiseLevelReply) Reset() {
 	*x = RaiseLevelReply{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4342,7 @@ func (x *RaiseLevelReply) String() string {
 func (*RaiseLevelReply) ProtoMessage() {}
 
 func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4355,7 @@ func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelReply.ProtoReflect.Descriptor instead.
 func (*RaiseLevelReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RaiseLevelReply) GetIndex() uint64 {
@@ -4281,7 +4388,7 @@ type ChangeVotersRequest struct {
 
 func (x *ChangeVotersRequest) Reset() {
 	*x = ChangeVotersRequest{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4400,7 @@ func (x *ChangeVotersRequest) String() string {
 func (*ChangeVotersRequest) ProtoMessage() {}
 
 func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4413,7 @@ func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeVotersRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ChangeVotersRequest) GetStep() string {
@@ -4382,7 +4489,7 @@ type ChangeVotersReply struct {
 
 func (x *ChangeVotersReply) Reset() {
 	*x = ChangeVotersReply{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4501,7 @@ func (x *ChangeVotersReply) String() string {
 func (*ChangeVotersReply) ProtoMessage() {}
 
 func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4514,7 @@ func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersReply.ProtoReflect.Descriptor instead.
 func (*ChangeVotersReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ChangeVotersReply) GetJson() string {
@@ -4427,7 +4534,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4546,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4559,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{55}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -4497,7 +4604,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4509,7 +4616,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4522,7 +4629,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{56}
+	return file_rulebook_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -4620,7 +4727,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4739,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4752,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{57}
+	return file_rulebook_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -4693,7 +4800,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4705,7 +4812,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4718,7 +4825,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{58}
+	return file_rulebook_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Plan) GetJson() string {
@@ -4737,7 +4844,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +4856,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +4869,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{59}
+	return file_rulebook_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -4780,7 +4887,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4792,7 +4899,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4805,7 +4912,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{60}
+	return file_rulebook_proto_rawDescGZIP(), []int{61}
 }
 
 type PostPlanReply struct {
@@ -4816,7 +4923,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4828,7 +4935,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4841,7 +4948,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{61}
+	return file_rulebook_proto_rawDescGZIP(), []int{62}
 }
 
 type BackupRequest struct {
@@ -4854,7 +4961,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4866,7 +4973,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4879,7 +4986,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{62}
+	return file_rulebook_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -4899,7 +5006,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4911,7 +5018,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4924,7 +5031,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{63}
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -4943,7 +5050,7 @@ type RevokeFirstRequest struct {
 
 func (x *RevokeFirstRequest) Reset() {
 	*x = RevokeFirstRequest{}
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4955,7 +5062,7 @@ func (x *RevokeFirstRequest) String() string {
 func (*RevokeFirstRequest) ProtoMessage() {}
 
 func (x *RevokeFirstRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4968,7 +5075,7 @@ func (x *RevokeFirstRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeFirstRequest.ProtoReflect.Descriptor instead.
 func (*RevokeFirstRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{64}
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RevokeFirstRequest) GetNames() []string {
@@ -4986,7 +5093,7 @@ type RevokeFirstReply struct {
 
 func (x *RevokeFirstReply) Reset() {
 	*x = RevokeFirstReply{}
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4998,7 +5105,7 @@ func (x *RevokeFirstReply) String() string {
 func (*RevokeFirstReply) ProtoMessage() {}
 
 func (x *RevokeFirstReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5011,7 +5118,7 @@ func (x *RevokeFirstReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeFirstReply.ProtoReflect.Descriptor instead.
 func (*RevokeFirstReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{65}
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
 }
 
 type VouchRequest struct {
@@ -5026,7 +5133,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5038,7 +5145,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5051,7 +5158,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{66}
+	return file_rulebook_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -5076,7 +5183,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5088,7 +5195,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5101,7 +5208,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{67}
+	return file_rulebook_proto_rawDescGZIP(), []int{68}
 }
 
 type ResolveRequest struct {
@@ -5114,7 +5221,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5126,7 +5233,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,7 +5246,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{68}
+	return file_rulebook_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ResolveRequest) GetAcceptLoss() bool {
@@ -5157,7 +5264,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5169,7 +5276,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5182,7 +5289,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{69}
+	return file_rulebook_proto_rawDescGZIP(), []int{70}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -5196,7 +5303,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5208,7 +5315,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5221,7 +5328,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{70}
+	return file_rulebook_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -5250,7 +5357,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5369,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5382,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{71}
+	return file_rulebook_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -5307,7 +5414,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5426,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5439,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{72}
+	return file_rulebook_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -5381,7 +5488,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5500,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5513,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{73}
+	return file_rulebook_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -5433,7 +5540,7 @@ type ReleasedRequest struct {
 
 func (x *ReleasedRequest) Reset() {
 	*x = ReleasedRequest{}
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5445,7 +5552,7 @@ func (x *ReleasedRequest) String() string {
 func (*ReleasedRequest) ProtoMessage() {}
 
 func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5458,7 +5565,7 @@ func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedRequest.ProtoReflect.Descriptor instead.
 func (*ReleasedRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{74}
+	return file_rulebook_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ReleasedRequest) GetAfter() *LogPosition {
@@ -5500,7 +5607,7 @@ type ReleasedLog struct {
 
 func (x *ReleasedLog) Reset() {
 	*x = ReleasedLog{}
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5619,7 @@ func (x *ReleasedLog) String() string {
 func (*ReleasedLog) ProtoMessage() {}
 
 func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5632,7 @@ func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedLog.ProtoReflect.Descriptor instead.
 func (*ReleasedLog) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{75}
+	return file_rulebook_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReleasedLog) GetCluster() string {
@@ -5661,7 +5768,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5673,7 +5780,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5686,7 +5793,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{76}
+	return file_rulebook_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ArchiveReport) GetName() string {
@@ -5757,7 +5864,7 @@ type OutletRequest struct {
 
 func (x *OutletRequest) Reset() {
 	*x = OutletRequest{}
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5769,7 +5876,7 @@ func (x *OutletRequest) String() string {
 func (*OutletRequest) ProtoMessage() {}
 
 func (x *OutletRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5782,7 +5889,7 @@ func (x *OutletRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutletRequest.ProtoReflect.Descriptor instead.
 func (*OutletRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{77}
+	return file_rulebook_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *OutletRequest) GetKind() OutletKind {
@@ -5817,7 +5924,7 @@ type OutletReply struct {
 
 func (x *OutletReply) Reset() {
 	*x = OutletReply{}
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5829,7 +5936,7 @@ func (x *OutletReply) String() string {
 func (*OutletReply) ProtoMessage() {}
 
 func (x *OutletReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5842,7 +5949,7 @@ func (x *OutletReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutletReply.ProtoReflect.Descriptor instead.
 func (*OutletReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{78}
+	return file_rulebook_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *OutletReply) GetFound() bool {
@@ -5868,7 +5975,7 @@ type RetireArchiveRequest struct {
 
 func (x *RetireArchiveRequest) Reset() {
 	*x = RetireArchiveRequest{}
-	mi := &file_rulebook_proto_msgTypes[79]
+	mi := &file_rulebook_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5880,7 +5987,7 @@ func (x *RetireArchiveRequest) String() string {
 func (*RetireArchiveRequest) ProtoMessage() {}
 
 func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[79]
+	mi := &file_rulebook_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5893,7 +6000,7 @@ func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RetireArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{79}
+	return file_rulebook_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RetireArchiveRequest) GetName() string {
@@ -5913,7 +6020,7 @@ type RetireArchiveReply struct {
 
 func (x *RetireArchiveReply) Reset() {
 	*x = RetireArchiveReply{}
-	mi := &file_rulebook_proto_msgTypes[80]
+	mi := &file_rulebook_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5925,7 +6032,7 @@ func (x *RetireArchiveReply) String() string {
 func (*RetireArchiveReply) ProtoMessage() {}
 
 func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[80]
+	mi := &file_rulebook_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5938,7 +6045,7 @@ func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveReply.ProtoReflect.Descriptor instead.
 func (*RetireArchiveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{80}
+	return file_rulebook_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RetireArchiveReply) GetKnown() bool {
@@ -5963,7 +6070,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[81]
+	mi := &file_rulebook_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5975,7 +6082,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[81]
+	mi := &file_rulebook_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5988,7 +6095,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{81}
+	return file_rulebook_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -6020,7 +6127,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[82]
+	mi := &file_rulebook_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6032,7 +6139,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[82]
+	mi := &file_rulebook_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6045,7 +6152,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{82}
+	return file_rulebook_proto_rawDescGZIP(), []int{83}
 }
 
 type RejoinRequest struct {
@@ -6056,7 +6163,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[83]
+	mi := &file_rulebook_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6068,7 +6175,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[83]
+	mi := &file_rulebook_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6081,7 +6188,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{83}
+	return file_rulebook_proto_rawDescGZIP(), []int{84}
 }
 
 type RejoinReply struct {
@@ -6094,7 +6201,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[84]
+	mi := &file_rulebook_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6106,7 +6213,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[84]
+	mi := &file_rulebook_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6119,7 +6226,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{84}
+	return file_rulebook_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -6292,7 +6399,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x0fVersionsRequest\"U\n" +
 	"\vVersionList\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\bversions\x18\x02 \x03(\v2\x14.rulebook.v1.VersionR\bversions\"\xdd\x03\n" +
+	"\bversions\x18\x02 \x03(\v2\x14.rulebook.v1.VersionR\bversions\"\x8b\x04\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -6313,7 +6420,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x03why\x18\x0e \x01(\tR\x03why\x12\x1a\n" +
 	"\brestores\x18\x0f \x01(\rR\brestores\x124\n" +
 	"\tprobation\x18\x10 \x01(\v2\x16.rulebook.v1.ProbationR\tprobation\x12\x18\n" +
-	"\arequest\x18\x11 \x01(\fR\arequest\"\xd7\x01\n" +
+	"\arequest\x18\x11 \x01(\fR\arequest\x12\x1f\n" +
+	"\bunproven\x18\x12 \x01(\bH\x00R\bunproven\x88\x01\x01B\v\n" +
+	"\t_unproven\"\x9a\x02\n" +
 	"\tProbation\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\rR\x06window\x12\x18\n" +
 	"\aallowed\x18\x02 \x01(\rR\aallowed\x12\x18\n" +
@@ -6321,7 +6430,10 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05calls\x18\x04 \x01(\rR\x05calls\x12\x1a\n" +
 	"\bfailures\x18\x05 \x01(\rR\bfailures\x12%\n" +
 	"\x0eexpected_rises\x18\x06 \x01(\tR\rexpectedRises\x12%\n" +
-	"\x04jump\x18\a \x01(\v2\x11.rulebook.v1.JumpR\x04jump\"\x9a\x01\n" +
+	"\x04jump\x18\a \x01(\v2\x11.rulebook.v1.JumpR\x04jump\x12\"\n" +
+	"\finconclusive\x18\b \x01(\bR\finconclusive\x12\x1d\n" +
+	"\n" +
+	"tripped_by\x18\t \x01(\tR\ttrippedBy\"\x9a\x01\n" +
 	"\x04Jump\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x122\n" +
@@ -6342,14 +6454,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"\n" +
 	"StageReply\")\n" +
 	"\x0fProgressRequest\x12\x16\n" +
-	"\x06module\x18\x01 \x01(\tR\x06module\"\xa1\x02\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\"\xbb\x02\n" +
 	"\rProgressReply\x12,\n" +
 	"\x06active\x18\x01 \x01(\v2\x14.rulebook.v1.VersionR\x06active\x12+\n" +
 	"\x06staged\x18\x02 \x01(\v2\x13.rulebook.v1.StagedR\x06staged\x124\n" +
 	"\tmigration\x18\x03 \x01(\v2\x16.rulebook.v1.MigrationR\tmigration\x121\n" +
 	"\bschedule\x18\x04 \x01(\v2\x15.rulebook.v1.ScheduleR\bschedule\x120\n" +
 	"\bfallback\x18\x05 \x01(\v2\x14.rulebook.v1.VersionR\bfallback\x12\x1a\n" +
-	"\bobstacle\x18\x06 \x01(\tR\bobstacle\"\xd2\x01\n" +
+	"\bobstacle\x18\x06 \x01(\tR\bobstacle\x12\x18\n" +
+	"\atrusted\x18\a \x03(\tR\atrusted\"\xd2\x01\n" +
 	"\bSchedule\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x10R\x02at\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x12\n" +
@@ -6444,7 +6557,12 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"&\n" +
 	"\x0eSetRelaysReply\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\\\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"j\n" +
+	"\fTrustRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bwithdraw\x18\x02 \x01(\bR\bwithdraw\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x04 \x01(\x10R\bdeadline\"\\\n" +
 	"\x12SetPatienceRequest\x12\x1a\n" +
 	"\bpatience\x18\x01 \x01(\tR\bpatience\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
@@ -6616,7 +6734,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x13OUTLET_KIND_ARCHIVE\x10\x01\x12\x1f\n" +
 	"\x1bOUTLET_KIND_RETIRED_ARCHIVE\x10\x02\x12\x15\n" +
 	"\x11OUTLET_KIND_TOPIC\x10\x03\x12\x19\n" +
-	"\x15OUTLET_KIND_EXPORTERS\x10\x042\xd3\x14\n" +
+	"\x15OUTLET_KIND_EXPORTERS\x10\x042\x90\x15\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -6635,7 +6753,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\n" +
 	"RaiseLevel\x12\x1e.rulebook.v1.RaiseLevelRequest\x1a\x1c.rulebook.v1.RaiseLevelReply\x12P\n" +
 	"\fChangeVoters\x12 .rulebook.v1.ChangeVotersRequest\x1a\x1e.rulebook.v1.ChangeVotersReply\x12M\n" +
-	"\vSetPatience\x12\x1f.rulebook.v1.SetPatienceRequest\x1a\x1d.rulebook.v1.SetPatienceReply\x12<\n" +
+	"\vSetPatience\x12\x1f.rulebook.v1.SetPatienceRequest\x1a\x1d.rulebook.v1.SetPatienceReply\x12;\n" +
+	"\x05Trust\x12\x19.rulebook.v1.TrustRequest\x1a\x17.rulebook.v1.SteerReply\x12<\n" +
 	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12:\n" +
 	"\x06Tables\x12\x18.rulebook.v1.ListRequest\x1a\x16.rulebook.v1.ListReply\x12:\n" +
 	"\x06Timers\x12\x18.rulebook.v1.ListRequest\x1a\x16.rulebook.v1.ListReply\x12?\n" +
@@ -6673,7 +6792,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -6725,62 +6844,63 @@ var file_rulebook_proto_goTypes = []any{
 	(*RevokeReply)(nil),          // 47: rulebook.v1.RevokeReply
 	(*SetRelaysRequest)(nil),     // 48: rulebook.v1.SetRelaysRequest
 	(*SetRelaysReply)(nil),       // 49: rulebook.v1.SetRelaysReply
-	(*SetPatienceRequest)(nil),   // 50: rulebook.v1.SetPatienceRequest
-	(*SetPatienceReply)(nil),     // 51: rulebook.v1.SetPatienceReply
-	(*SetQuotasRequest)(nil),     // 52: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),       // 53: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil),    // 54: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),      // 55: rulebook.v1.RaiseLevelReply
-	(*ChangeVotersRequest)(nil),  // 56: rulebook.v1.ChangeVotersRequest
-	(*ChangeVotersReply)(nil),    // 57: rulebook.v1.ChangeVotersReply
-	(*DownloadRequest)(nil),      // 58: rulebook.v1.DownloadRequest
-	(*Direction)(nil),            // 59: rulebook.v1.Direction
-	(*RehearsalReport)(nil),      // 60: rulebook.v1.RehearsalReport
-	(*Plan)(nil),                 // 61: rulebook.v1.Plan
-	(*CueRequest)(nil),           // 62: rulebook.v1.CueRequest
-	(*CueReply)(nil),             // 63: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),        // 64: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),        // 65: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),           // 66: rulebook.v1.BackupPart
-	(*RevokeFirstRequest)(nil),   // 67: rulebook.v1.RevokeFirstRequest
-	(*RevokeFirstReply)(nil),     // 68: rulebook.v1.RevokeFirstReply
-	(*VouchRequest)(nil),         // 69: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),           // 70: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),       // 71: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),         // 72: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),          // 73: rulebook.v1.LogPosition
-	(*LogRequest)(nil),           // 74: rulebook.v1.LogRequest
-	(*LogPart)(nil),              // 75: rulebook.v1.LogPart
-	(*LogBatch)(nil),             // 76: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),      // 77: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),          // 78: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),        // 79: rulebook.v1.ArchiveReport
-	(*OutletRequest)(nil),        // 80: rulebook.v1.OutletRequest
-	(*OutletReply)(nil),          // 81: rulebook.v1.OutletReply
-	(*RetireArchiveRequest)(nil), // 82: rulebook.v1.RetireArchiveRequest
-	(*RetireArchiveReply)(nil),   // 83: rulebook.v1.RetireArchiveReply
-	(*BootstrapPart)(nil),        // 84: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),       // 85: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),        // 86: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),          // 87: rulebook.v1.RejoinReply
-	nil,                          // 88: rulebook.v1.Answers.DescriptionsEntry
-	nil,                          // 89: rulebook.v1.Answers.DeflatedDescriptionsEntry
-	nil,                          // 90: rulebook.v1.FeedPart.DescriptionsEntry
-	nil,                          // 91: rulebook.v1.ReleasedLog.MarksEntry
-	nil,                          // 92: rulebook.v1.ReleasedLog.LandmarksEntry
+	(*TrustRequest)(nil),         // 50: rulebook.v1.TrustRequest
+	(*SetPatienceRequest)(nil),   // 51: rulebook.v1.SetPatienceRequest
+	(*SetPatienceReply)(nil),     // 52: rulebook.v1.SetPatienceReply
+	(*SetQuotasRequest)(nil),     // 53: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),       // 54: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil),    // 55: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),      // 56: rulebook.v1.RaiseLevelReply
+	(*ChangeVotersRequest)(nil),  // 57: rulebook.v1.ChangeVotersRequest
+	(*ChangeVotersReply)(nil),    // 58: rulebook.v1.ChangeVotersReply
+	(*DownloadRequest)(nil),      // 59: rulebook.v1.DownloadRequest
+	(*Direction)(nil),            // 60: rulebook.v1.Direction
+	(*RehearsalReport)(nil),      // 61: rulebook.v1.RehearsalReport
+	(*Plan)(nil),                 // 62: rulebook.v1.Plan
+	(*CueRequest)(nil),           // 63: rulebook.v1.CueRequest
+	(*CueReply)(nil),             // 64: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),        // 65: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),        // 66: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),           // 67: rulebook.v1.BackupPart
+	(*RevokeFirstRequest)(nil),   // 68: rulebook.v1.RevokeFirstRequest
+	(*RevokeFirstReply)(nil),     // 69: rulebook.v1.RevokeFirstReply
+	(*VouchRequest)(nil),         // 70: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),           // 71: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),       // 72: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),         // 73: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),          // 74: rulebook.v1.LogPosition
+	(*LogRequest)(nil),           // 75: rulebook.v1.LogRequest
+	(*LogPart)(nil),              // 76: rulebook.v1.LogPart
+	(*LogBatch)(nil),             // 77: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),      // 78: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),          // 79: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),        // 80: rulebook.v1.ArchiveReport
+	(*OutletRequest)(nil),        // 81: rulebook.v1.OutletRequest
+	(*OutletReply)(nil),          // 82: rulebook.v1.OutletReply
+	(*RetireArchiveRequest)(nil), // 83: rulebook.v1.RetireArchiveRequest
+	(*RetireArchiveReply)(nil),   // 84: rulebook.v1.RetireArchiveReply
+	(*BootstrapPart)(nil),        // 85: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),       // 86: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),        // 87: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),          // 88: rulebook.v1.RejoinReply
+	nil,                          // 89: rulebook.v1.Answers.DescriptionsEntry
+	nil,                          // 90: rulebook.v1.Answers.DeflatedDescriptionsEntry
+	nil,                          // 91: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 92: rulebook.v1.ReleasedLog.MarksEntry
+	nil,                          // 93: rulebook.v1.ReleasedLog.LandmarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	5,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	3,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	4,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	88, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	89, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
+	89, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	90, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
 	8,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	4,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
 	5,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
 	15, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	90, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	91, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 11: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	16, // 12: rulebook.v1.Write.events:type_name -> rulebook.v1.Event
 	17, // 13: rulebook.v1.Write.steps:type_name -> rulebook.v1.EntryStep
@@ -6801,16 +6921,16 @@ var file_rulebook_proto_depIdxs = []int32{
 	24, // 28: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 29: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
 	24, // 30: rulebook.v1.Direction.probation:type_name -> rulebook.v1.Probation
-	61, // 31: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	73, // 32: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	73, // 33: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	76, // 34: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	73, // 35: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	73, // 36: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	73, // 37: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	76, // 38: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	91, // 39: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
-	92, // 40: rulebook.v1.ReleasedLog.landmarks:type_name -> rulebook.v1.ReleasedLog.LandmarksEntry
+	62, // 31: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	74, // 32: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	74, // 33: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	77, // 34: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	74, // 35: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	74, // 36: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	74, // 37: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	77, // 38: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	92, // 39: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	93, // 40: rulebook.v1.ReleasedLog.landmarks:type_name -> rulebook.v1.ReleasedLog.LandmarksEntry
 	2,  // 41: rulebook.v1.OutletRequest.kind:type_name -> rulebook.v1.OutletKind
 	3,  // 42: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	6,  // 43: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
@@ -6825,75 +6945,77 @@ var file_rulebook_proto_depIdxs = []int32{
 	37, // 52: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
 	39, // 53: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
 	40, // 54: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	52, // 55: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	54, // 56: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	56, // 57: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	50, // 58: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
-	58, // 59: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	42, // 60: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
-	42, // 61: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
-	42, // 62: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
-	42, // 63: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
-	44, // 64: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
-	45, // 65: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
-	46, // 66: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	48, // 67: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	59, // 68: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	62, // 69: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	61, // 70: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	77, // 71: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	79, // 72: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	82, // 73: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	80, // 74: rulebook.v1.Rulebook.Outlet:input_type -> rulebook.v1.OutletRequest
-	65, // 75: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	67, // 76: rulebook.v1.Rulebook.RevokeFirst:input_type -> rulebook.v1.RevokeFirstRequest
-	69, // 77: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	71, // 78: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	74, // 79: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	86, // 80: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	84, // 81: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	4,  // 82: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	7,  // 83: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	10, // 84: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	12, // 85: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	14, // 86: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	19, // 87: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	22, // 88: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	28, // 89: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	30, // 90: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	32, // 91: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	38, // 92: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	38, // 93: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	41, // 94: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	53, // 95: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	55, // 96: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	57, // 97: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	51, // 98: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
-	29, // 99: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	43, // 100: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
-	43, // 101: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
-	43, // 102: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
-	43, // 103: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
-	41, // 104: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
-	41, // 105: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
-	47, // 106: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	49, // 107: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	60, // 108: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	63, // 109: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	64, // 110: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	78, // 111: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	78, // 112: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	83, // 113: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	81, // 114: rulebook.v1.Rulebook.Outlet:output_type -> rulebook.v1.OutletReply
-	66, // 115: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	68, // 116: rulebook.v1.Rulebook.RevokeFirst:output_type -> rulebook.v1.RevokeFirstReply
-	70, // 117: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	72, // 118: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	75, // 119: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	87, // 120: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	85, // 121: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	82, // [82:122] is the sub-list for method output_type
-	42, // [42:82] is the sub-list for method input_type
+	53, // 55: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	55, // 56: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	57, // 57: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	51, // 58: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
+	50, // 59: rulebook.v1.Rulebook.Trust:input_type -> rulebook.v1.TrustRequest
+	59, // 60: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	42, // 61: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
+	42, // 62: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
+	42, // 63: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
+	42, // 64: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
+	44, // 65: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
+	45, // 66: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
+	46, // 67: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	48, // 68: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	60, // 69: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	63, // 70: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	62, // 71: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	78, // 72: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	80, // 73: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	83, // 74: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	81, // 75: rulebook.v1.Rulebook.Outlet:input_type -> rulebook.v1.OutletRequest
+	66, // 76: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	68, // 77: rulebook.v1.Rulebook.RevokeFirst:input_type -> rulebook.v1.RevokeFirstRequest
+	70, // 78: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	72, // 79: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	75, // 80: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	87, // 81: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	85, // 82: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	4,  // 83: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	7,  // 84: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	10, // 85: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	12, // 86: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	14, // 87: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	19, // 88: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	22, // 89: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	28, // 90: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	30, // 91: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	32, // 92: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	38, // 93: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	38, // 94: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	41, // 95: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	54, // 96: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	56, // 97: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	58, // 98: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	52, // 99: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
+	41, // 100: rulebook.v1.Rulebook.Trust:output_type -> rulebook.v1.SteerReply
+	29, // 101: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	43, // 102: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
+	43, // 103: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
+	43, // 104: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
+	43, // 105: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
+	41, // 106: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
+	41, // 107: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
+	47, // 108: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	49, // 109: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	61, // 110: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	64, // 111: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	65, // 112: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	79, // 113: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	79, // 114: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	84, // 115: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	82, // 116: rulebook.v1.Rulebook.Outlet:output_type -> rulebook.v1.OutletReply
+	67, // 117: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	69, // 118: rulebook.v1.Rulebook.RevokeFirst:output_type -> rulebook.v1.RevokeFirstReply
+	71, // 119: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	73, // 120: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	76, // 121: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	88, // 122: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	86, // 123: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	83, // [83:124] is the sub-list for method output_type
+	42, // [42:83] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name
@@ -6905,15 +7027,16 @@ func file_rulebook_proto_init() {
 		return
 	}
 	file_rulebook_proto_msgTypes[10].OneofWrappers = []any{}
+	file_rulebook_proto_msgTypes[20].OneofWrappers = []any{}
 	file_rulebook_proto_msgTypes[39].OneofWrappers = []any{}
-	file_rulebook_proto_msgTypes[77].OneofWrappers = []any{}
+	file_rulebook_proto_msgTypes[78].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   90,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,7 @@ const (
 	Rulebook_RaiseLevel_FullMethodName    = "/rulebook.v1.Rulebook/RaiseLevel"
 	Rulebook_ChangeVoters_FullMethodName  = "/rulebook.v1.Rulebook/ChangeVoters"
 	Rulebook_SetPatience_FullMethodName   = "/rulebook.v1.Rulebook/SetPatience"
+	Rulebook_Trust_FullMethodName         = "/rulebook.v1.Rulebook/Trust"
 	Rulebook_Download_FullMethodName      = "/rulebook.v1.Rulebook/Download"
 	Rulebook_Tables_FullMethodName        = "/rulebook.v1.Rulebook/Tables"
 	Rulebook_Timers_FullMethodName        = "/rulebook.v1.Rulebook/Timers"
@@ -104,6 +105,8 @@ type RulebookClient interface {
 	ChangeVoters(ctx context.Context, in *ChangeVotersRequest, opts ...grpc.CallOption) (*ChangeVotersReply, error)
 	// SetPatience changes how long a voter may be silent before the leader excuses it. Operators only.
 	SetPatience(ctx context.Context, in *SetPatienceRequest, opts ...grpc.CallOption) (*SetPatienceReply, error)
+	// Trust lets one caller's calls alone decide a probation, or withdraws that. Operators only.
+	Trust(ctx context.Context, in *TrustRequest, opts ...grpc.CallOption) (*SteerReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
 	// Tables counts the rows of each table.
@@ -339,6 +342,16 @@ func (c *rulebookClient) SetPatience(ctx context.Context, in *SetPatienceRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetPatienceReply)
 	err := c.cc.Invoke(ctx, Rulebook_SetPatience_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) Trust(ctx context.Context, in *TrustRequest, opts ...grpc.CallOption) (*SteerReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SteerReply)
+	err := c.cc.Invoke(ctx, Rulebook_Trust_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -639,6 +652,8 @@ type RulebookServer interface {
 	ChangeVoters(context.Context, *ChangeVotersRequest) (*ChangeVotersReply, error)
 	// SetPatience changes how long a voter may be silent before the leader excuses it. Operators only.
 	SetPatience(context.Context, *SetPatienceRequest) (*SetPatienceReply, error)
+	// Trust lets one caller's calls alone decide a probation, or withdraws that. Operators only.
+	Trust(context.Context, *TrustRequest) (*SteerReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(context.Context, *DownloadRequest) (*Chunk, error)
 	// Tables counts the rows of each table.
@@ -748,6 +763,9 @@ func (UnimplementedRulebookServer) ChangeVoters(context.Context, *ChangeVotersRe
 }
 func (UnimplementedRulebookServer) SetPatience(context.Context, *SetPatienceRequest) (*SetPatienceReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetPatience not implemented")
+}
+func (UnimplementedRulebookServer) Trust(context.Context, *TrustRequest) (*SteerReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Trust not implemented")
 }
 func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method Download not implemented")
@@ -1123,6 +1141,24 @@ func _Rulebook_SetPatience_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RulebookServer).SetPatience(ctx, req.(*SetPatienceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_Trust_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrustRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Trust(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Trust_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Trust(ctx, req.(*TrustRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1571,6 +1607,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetPatience",
 			Handler:    _Rulebook_SetPatience_Handler,
+		},
+		{
+			MethodName: "Trust",
+			Handler:    _Rulebook_Trust_Handler,
 		},
 		{
 			MethodName: "Download",

@@ -386,6 +386,8 @@ func (u *upgrade) checkProbation(state *api.ProgressReply) error {
 	switch active := state.Active; {
 	case active.Number == u.Version+1 && active.Why == string(protocol.ByProbation):
 		outcome = fmt.Sprintf("the rules of version %d have returned, as version %d", active.Restores, active.Number)
+	case active.Probation.GetInconclusive(): // One caller may be why, so the upgrade goes on, with an alarm.
+		return nil
 	case active.Number == u.Version && active.Probation.GetVerdict() == string(protocol.ProbationFailed):
 		outcome = "the previous rules cannot return, or fail those calls too, so it is still active, and any sweep is paused"
 	default:

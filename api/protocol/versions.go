@@ -26,6 +26,8 @@ type Version struct {
 	Why       string    `json:"why"`
 	Restores  uint32    `json:"restores,omitempty"` // the version whose rules it brought back
 	Probation Probation `json:"probation,omitzero"`
+	// Unproven says that it has yet to pass its probation, which runs, or would begin again if a probation brought its rules back.
+	Unproven bool `json:"unproven,omitempty"`
 }
 
 // Why says what brought a version about.
@@ -81,7 +83,12 @@ type Probation struct {
 	Tally // in a list of versions, zero until the verdict
 	// ExpectedRises names the methods in which the operator announced more declined or failed calls, with commas between them.
 	ExpectedRises string `json:"expected_rises,omitempty"`
-	Jump          Jump   `json:"jump,omitzero"` // if that is why it failed
+	Jump          Jump   `json:"jump,omitzero"` // if that is why it failed, or is inconclusive
+	// Inconclusive says that it has passed a limit, but that one untrusted caller or an old flaw may be why. The version then stays, with an alarm.
+	Inconclusive bool   `json:"inconclusive,omitempty"`
+	TrippedBy    string `json:"tripped_by,omitempty"` // the sender of the call that passed the limit
+	// Discounted is how many of the calls proved nothing when it was cut short, since it was inconclusive, or one untrusted caller had sent them.
+	Discounted uint32 `json:"-"`
 }
 
 // NoWayBack says that the active version could not return after an upgrade, and why. Such an upgrade can have no probation.

@@ -108,6 +108,10 @@ type Status struct {
 	// Probation is the active version's, while it runs or if it has failed.
 	Probation *protocol.Probation `json:"probation"`
 	Schedule  *Schedule           `json:"schedule"`
+	// Unproven says that the active version has yet to pass its probation, so that earlier rules could return even after the next upgrade.
+	Unproven bool `json:"unproven,omitempty"`
+	// Trusted are the callers that may decide a probation alone.
+	Trusted []string `json:"trusted,omitempty"`
 	// Methods counts the answers of the latest four versions that this replica has given since it started.
 	Methods []MethodCalls `json:"methods,omitempty"`
 

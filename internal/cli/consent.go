@@ -20,7 +20,16 @@ func (c consent) confirm(ctx context.Context, question string) error {
 	if c.Yes {
 		return nil
 	}
-	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
+	answer := strings.ToLower(ask(ctx, question+" [y/N]"))
+	if answer != "y" && answer != "yes" {
+		return errors.New("nothing was changed. Answer y, or pass --yes, to go ahead")
+	}
+	return nil
+}
+
+// ask returns the line that answers a question, or nothing if none comes.
+func ask(ctx context.Context, question string) string {
+	fmt.Fprintf(os.Stderr, "%s ", question)
 	answers := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
@@ -34,10 +43,7 @@ func (c consent) confirm(ctx context.Context, question string) error {
 	if answer == "" || !isTerminal(os.Stdin) {
 		fmt.Fprintln(os.Stderr)
 	}
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
-		return errors.New("nothing was changed. Answer y, or pass --yes, to go ahead")
-	}
-	return nil
+	return strings.TrimSpace(answer)
 }
 
 // confirmAtTerminal asks only a person. It is for a command whose arguments already spell out all that it does.

@@ -108,7 +108,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 			point, err = c.restore(ctx, out, c.Restore, draft, file, nil, nil)
 			file.StillAt = c.stillAt(point)
 		} else {
-			err = c.createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits())
+			err = c.createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits(), []string{cluster.Developer})
 		}
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -28,7 +29,8 @@ func (*versionCommand) Run(out *output) error {
 }
 
 type levelCommand struct {
-	Raise uint32 `placeholder:"LEVEL" help:"Raise the cluster to this level, for good."`
+	Raise uint32   `placeholder:"LEVEL" help:"Raise the cluster to this level, for good."`
+	Trust []string `placeholder:"NAME" help:"With the raise, trust these callers, such as your gateway: see rulebook trust --help."`
 	consent
 	target
 }
@@ -38,14 +40,17 @@ func (*levelCommand) Help() string {
 
 This release serves from level 5 on. A cluster whose data is of a lower level raises itself to 5 when it starts.
 
+From level 6, no caller's failures alone roll a new version back, unless that caller is trusted. So that raise asks whom to trust. With --yes it trusts only those that --trust names, and a sole gateway that is left out gets only an alarm.
+
 	rulebook level
-	rulebook level --raise 6`
+	rulebook level --raise 6 --trust gy`
 }
 
 type levelReport struct {
 	Level    int            `json:"level"`
 	Unsure   bool           `json:"unsure,omitempty"` // no replica serves, so Level is only the highest that any knows of
 	Index    uint64         `json:"index,omitempty"`  // of the raise
+	Trusted  []string       `json:"trusted,omitzero"` // after the raise
 	Replicas []levelSupport `json:"replicas"`
 }
 
@@ -56,6 +61,9 @@ type levelSupport struct {
 }
 
 func (c *levelCommand) Run(ctx context.Context, out *output) error {
+	if len(c.Trust) > 0 && !release.ProbationJudgesCallers.At(int(c.Raise)) {
+		return errors.New("--trust goes with a raise to level 6 or above. At other times, use `rulebook trust NAME`")
+	}
 	config, members, err := c.survey(ctx)
 	if err != nil {
 		return err
@@ -80,35 +88,50 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 	}
 	report.Level = cmp.Or(served, report.Level) // the others may hold a raise that an override has lost
 	report.Unsure = served == 0
-	if c.Raise != 0 && int(c.Raise) != served {
-		if report.Index, err = c.raise(ctx, report.Level, members); err != nil {
+	if c.Raise != 0 && int(c.Raise) != served || len(c.Trust) > 0 {
+		if err := c.raise(ctx, config, members, &report); err != nil {
 			return err
 		}
 		report.Level, report.Unsure = int(c.Raise), false
 		out.say("Raised at index %s.", count(report.Index))
+		if report.Trusted != nil {
+			out.say("%s", describeTrust(report.Trusted))
+		}
 	}
 	return out.result(report, report.show)
 }
 
-func (c *levelCommand) raise(ctx context.Context, from int, members roster) (index uint64, err error) {
+func (c *levelCommand) raise(ctx context.Context, config client.Config, members roster, report *levelReport) error {
+	from, trust, hasTrust := report.Level, c.Trust, release.ProbationJudgesCallers.At(int(c.Raise))
 	if int(c.Raise) > from {
 		for _, m := range members { // The voters check too, but know of no observer that nobody feeds.
 			if m.observer && m.Status != nil && m.Status.Levels.Highest < int(c.Raise) {
 				refusal := server.LacksLevel(m.Name, m.Status, int(c.Raise))
-				return 0, &client.Error{Code: refusal.Code, Message: refusal.Message}
+				return &client.Error{Code: refusal.Code, Message: refusal.Message}
 			}
 		}
 		question := fmt.Sprintf("Raise the format level from %d to %d? It cannot be lowered, and a binary that lacks it will no longer start.", from, c.Raise)
+		if hasTrust && !release.ProbationJudgesCallers.At(from) && config.Credentials != nil {
+			trust = c.whomToTrust(ctx)
+			question = describeTrust(trust) + "\n" + question
+		}
+		if err := checkTrusted(trust); err != nil {
+			return err
+		}
 		if err := c.confirm(ctx, question); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	cluster, _, err := c.connect(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer cluster.Close()
-	return cluster.RaiseLevel(ctx, int(c.Raise))
+	report.Index, err = cluster.RaiseLevel(ctx, int(c.Raise))
+	if err == nil && hasTrust {
+		report.Trusted, err = trustAfterRaise(ctx, cluster, trust)
+	}
+	return err
 }
 
 func (r levelReport) show(w io.Writer) {

@@ -20,7 +20,7 @@ type migrationCommand struct {
 func (*migrationCommand) Help() string {
 	return `"stuck" lists the records whose conversion has failed, up to 1,000, as far as the sweep has got. "pause" stops the sweep until "resume", through restarts too. Commands still convert the records that they touch. A job, and the drop of a kept table, have the same sweep.
 
-A version that changed the layout and then failed its probation has paused the sweep itself. "resume" accepts that version, and ends the alarm.
+A version that changed the layout and then failed its probation has paused the sweep itself. "resume" accepts that version, and ends the alarm. It also accepts a version whose probation is inconclusive.
 
 	rulebook migration pause
 	rulebook migration stuck --json`

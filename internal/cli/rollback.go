@@ -139,5 +139,8 @@ func showProbation(w io.Writer, p *client.Probation) {
 	if p != nil && p.Verdict == protocol.ProbationRunning {
 		fmt.Fprintf(w, "On probation: %s of %s calls have run, and %s failed, where %s may.\n",
 			count(uint64(p.Calls)), count(uint64(p.Window)), count(uint64(p.Failures)), count(uint64(p.Allowed)))
+		if p.Calls >= p.Window {
+			fmt.Fprintln(w, "Most came from one untrusted caller, so it waits for others' calls, for an hour at most. See `rulebook trust --help`.")
+		}
 	}
 }

@@ -126,6 +126,9 @@ func (r roster) show(w io.Writer) {
 	}
 	showEntries(w, &lead.Entries)
 	showProbation(w, lead.Probation)
+	if len(lead.Trusted) > 0 {
+		fmt.Fprintln(w, describeTrust(lead.Trusted))
+	}
 	showSchedule(w, lead.Schedule)
 	switch {
 	case slices.Equal(lead.Relays, []string{protocol.NoRelays}):

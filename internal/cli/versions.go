@@ -114,6 +114,9 @@ func notesOn(v client.Version) (notes []string) {
 	if jump := v.Probation.Jump; jump.Method != "" {
 		notes = append(notes, "probation: it "+jump.String())
 	}
+	if p := v.Probation; p.Inconclusive {
+		notes = append(notes, "probation: inconclusive at a call of "+p.TrippedBy+", since one caller or an old flaw may be why")
+	}
 	if methods := v.Probation.ExpectedRises; methods != "" {
 		notes = append(notes, "probation: a rise was expected in "+methods)
 	}

@@ -21,6 +21,9 @@ func SuccessorOf(name string) string {
 	return fmt.Sprintf("%s%c%d", stem, protocol.SuccessorMark, number+1)
 }
 
+// Developer is the name of everyone who calls a development cluster, which has no credentials.
+const Developer = "dev"
+
 // CheckCallersName is CheckName for a caller, which may be a successor.
 func CheckCallersName(name string) error {
 	stem, suffix, succeeds := strings.Cut(name, string(protocol.SuccessorMark))

@@ -224,7 +224,7 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 		u.schedule = nil
 	}
 	trials := m.trialsFor(c, d)
-	m.succeed(&u, next, mod, last)
+	m.succeed(&u, next, mod, last, c.Rises)
 	m.methods = trials
 	if g := u.migration; g != m.upgrades.migration {
 		g.findKept(u.registry)
@@ -234,15 +234,16 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 }
 
 // succeed ends the active version at an index, and appends the next.
-func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64) {
+func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64, rises Rises) {
 	next.Number, next.First, next.ActivatedAt = u.active().Number+1, last+1, m.activationTime(&next)
 	versions := append(slices.Clip(u.versions), next)
 	old := &versions[len(versions)-2]
 	if old.Last = last; old.Probation.Verdict == protocol.ProbationRunning {
+		old.Probation.Discounted = m.discounted()
 		old.Probation.Verdict, old.Probation.Tally, m.tally = protocol.ProbationCutShort, m.tally, protocol.Tally{}
 		old.Probation.Calls -= min(m.shadow.questions, old.Probation.Calls) // Those prove nothing, since they have no answer.
 	}
-	m.methods = methodCounts{}
+	m.methods, m.counts = methodCounts{}, m.countsFor(&next, rises)
 	u.setVersions(versions, append(slices.Clip(u.modules), mod))
 	if m.comesOnTime(&next) {
 		u.enroll(m.upgrades.schedule.At)

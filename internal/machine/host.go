@@ -23,14 +23,7 @@ func beyond(reason, format string, args ...any) *limitError {
 type working struct {
 	entry.Entry
 	written bool
-	read    tableSet // of a call
 }
-
-// A tableSet holds tables by their ids.
-type tableSet [4]uint64
-
-func (s *tableSet) add(id uint8)      { s[id/64] |= 1 << (id % 64) }
-func (s *tableSet) has(id uint8) bool { return s[id/64]&(1<<(id%64)) != 0 }
 
 // A host implements sandbox.Entries, for calls and steps alike. It turns the positions in one version's description into ids.
 type host struct {
@@ -80,7 +73,6 @@ func (h *host) Row(key []byte, table int) ([]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	e.read.add(id)
 	value, found := e.Row(id)
 	return value, found, nil
 }
@@ -146,7 +138,6 @@ func (h *host) Due(key []byte, timer int) (int64, error) {
 		return 0, err
 	}
 	id := h.binding.timers[timer]
-	e.read.add(h.upgrades.registry.Timers[id].Owner)
 	return e.Timer(id).Due, nil
 }
 

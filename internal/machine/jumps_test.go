@@ -42,7 +42,7 @@ func composeJumps(t *testing.T, seed uint64) []moment {
 	defer a.m.Close()
 	a.history = []moment{{after: observe(a.m)}}
 	a.addNothing(5, "shop") // which are not counted
-	a.apply(Command{Kind: RaiseLevel, Level: release.Highest})
+	a.apply(Command{Kind: RaiseLevel, Level: 5})
 	jump := protocol.Jump{Method: "add", Outcome: "declined", Before: protocol.Outcomes{Calls: 100}, Now: protocol.Outcomes{Calls: 81, Declined: 81}}
 
 	a.addNothing(100, "shop")
@@ -110,12 +110,16 @@ func TestAJumpIsTheSameHoweverItIsRun(t *testing.T) {
 }
 
 func TestTheCountsOfMethodsAreInTheDigest(t *testing.T) {
-	m := startAt(t, release.Highest)
-	apply(t, m, call(t, m, "add", `{"key": "a"}`))
-	before := m.Digest()
-	m.methods.recent[0].Declined++
-	if m.Digest() == before {
-		t.Error("another count left the same digest")
+	for level, change := range map[int]func(*Machine){
+		5:               func(m *Machine) { m.methods.recent[0].Declined++ },
+		release.Highest: func(m *Machine) { m.counts.Recent[0][3].Declined++ },
+	} {
+		m := startAt(t, level)
+		apply(t, m, call(t, m, "add", `{"key": "a"}`))
+		before := m.Digest()
+		if change(m); m.Digest() == before {
+			t.Errorf("at level %d, another count left the same digest", level)
+		}
 	}
 }
 

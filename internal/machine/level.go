@@ -42,6 +42,9 @@ func (m *Machine) raiseLevel(level int) error {
 		if !release.RepairsSpareLaterPasses.At(m.upgrades.level) {
 			u.namePassInSchedule()
 		}
+		if release.ProbationJudgesCallers.At(level) && !release.ProbationJudgesCallers.At(m.upgrades.level) {
+			m.leaveLevel5()
+		}
 		m.publish(u)
 		if m.tally.Calls == 0 { // Otherwise any row may be spoilt, so the probation keeps the terms under which it began.
 			m.castShadow()

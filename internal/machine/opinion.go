@@ -48,8 +48,13 @@ func (c *Catalog) provenRepeat(later *Version) *Version {
 	return nil
 }
 
+// Unproven reports whether a version has yet to pass its probation, which therefore runs, or would begin again if a probation brought its rules back.
+func (c *Catalog) Unproven(v *Version) bool {
+	return v.Probation.Verdict == protocol.ProbationRunning || c.unproven(v)
+}
+
 // unproven reports whether a version's probation was cut short, and too few calls have run since to have completed it.
-// Rules that failed theirs on unclear failures are unproven too, until they pass one or an operator accepts them.
+// Rules that failed theirs and stayed, though the rules before could have returned, are unproven too, until they pass one or an operator accepts them.
 func (c *Catalog) unproven(v *Version) bool {
 	if !release.ProbationOutlastsUpgrades.At(c.Level) {
 		return false
@@ -64,7 +69,7 @@ func (c *Catalog) unproven(v *Version) bool {
 	}
 	var calls uint64
 	for i := first.Number - 1; i < c.Active().Number-1; i++ {
-		calls += uint64(c.Versions[i].Probation.Calls)
+		calls += uint64(c.Versions[i].Probation.Calls - c.Versions[i].Probation.Discounted)
 	}
 	return calls < uint64(v.Probation.Window)
 }
@@ -84,12 +89,6 @@ func (c *Catalog) provenReferee() *Version {
 		return oldest
 	}
 	return nil
-}
-
-// refereesFail reports whether the earlier rules fail a call too, on the rows as they are.
-func (m *Machine) refereesFail(o *order) (bool, error) {
-	opinion, err := m.askReferees(o, func(outcome Outcome) bool { return outcome != Failed })
-	return opinion == outcomes.WouldNotAccept, err
 }
 
 // askReferees says whether any of them gives a call a better outcome. It runs in the call's turn,
@@ -117,7 +116,12 @@ func (w *worker) runUnder(r *runner, version uint32, o *order, entries store) (O
 		return Refused, nil
 	}
 	w.tx.bind(version)
-	result, err := r.instance.Call(position, o.by, o.args, o.time, &w.tx)
+	records := sandbox.Records(&w.tx)
+	if castsShadows(w.upgrades.level) {
+		w.reads = readNoter{&w.tx, map[string]tableSet{}}
+		records = &w.reads
+	}
+	result, err := r.instance.Call(position, o.by, o.args, o.time, records)
 	w.tx.bind(w.upgrades.active().Number)
 	switch {
 	case err != nil:

@@ -6,13 +6,22 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/rulebook/internal/release"
 )
 
 // A second opinion writes, emits and settles like any call, and none of that may last.
 func TestSecondOpinionsAmidStepsLeaveNoTrace(t *testing.T) {
 	t.Parallel()
+	secondOpinionsLeaveNoTrace(t, 5)
+	secondOpinionsLeaveNoTrace(t, release.Highest)
+}
+
+func secondOpinionsLeaveNoTrace(t *testing.T, level int) {
+	genesis := plotGenesis(t)
+	genesis.Level = level
 	newWild := func() *wild {
-		return &wild{showing: &showing{Rand: rand.New(rand.NewPCG(1, 43)), t: t, m: start(t, plotGenesis(t), Options{}), lines: map[string][]string{}}}
+		return &wild{showing: &showing{Rand: rand.New(rand.NewPCG(1, 43)), t: t, m: start(t, genesis, Options{}), lines: map[string][]string{}}}
 	}
 	asking, control := newWild(), newWild()
 	defer asking.m.Close()
@@ -42,8 +51,13 @@ func TestSecondOpinionsAmidStepsLeaveNoTrace(t *testing.T) {
 		play(pay(), pay(), "wake "+asking.key(), pay(), fmt.Sprint("arm ", asking.key(), " once=", asking.now/second+9), pay())
 	}
 	position, _ := asking.m.Catalog().Active().Description.Method("pay")
-	if trial := asking.m.methods.trials[position]; trial.Inquiry.After == 0 {
-		t.Errorf("no inquiry has ended: %+v", trial)
+	if level == 5 && asking.m.methods.trials[position].Inquiry.After == 0 {
+		t.Errorf("no inquiry has ended: %+v", asking.m.methods.trials[position])
 	}
-	asking.follow(plotGenesis(t))
+	if level > 5 {
+		if now := asking.m.counts.Probation.Methods[position].Now.Total(); now.Declined < max(now.Calls/2, 64) {
+			t.Errorf("too few were declined to have had opinions: %+v", now)
+		}
+	}
+	asking.follow(genesis)
 }

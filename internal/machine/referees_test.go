@@ -81,7 +81,7 @@ func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
 		"a record that was made blank":      {"z choose", 0, 2, false},
 		"a spoilt record, and then a price": {"u choose d rent", 1, 1, false},
 	} {
-		m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: wasm}, Options{})
+		m := start(t, Genesis{Voters: 1, Level: 5, Module: wasm}, Options{})
 		for step := range strings.FieldsSeq(c.steps) {
 			if len(step) > 1 {
 				apply(t, m, call(t, m, step, `{"key": "a", "plan": %d}`, c.plan))

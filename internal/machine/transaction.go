@@ -111,7 +111,7 @@ func (tx *transaction) spare() *touched {
 func (tx *transaction) read(key []byte, r *touched) (err error) {
 	w := tx.worker
 	stored, found, access := tx.store.Get(key)
-	r.key, r.access, r.written, r.read, r.deleted = tx.hold(key), access, false, tableSet{}, r.deleted[:0]
+	r.key, r.access, r.written, r.deleted = tx.hold(key), access, false, r.deleted[:0]
 	if !found {
 		r.Reset()
 		r.size, r.settlement = 0, settlement{}
@@ -174,7 +174,6 @@ func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	e.read.add(entry.Records)
 	value, found := e.Row(entry.Records)
 	return value, found, nil
 }

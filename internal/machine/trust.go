@@ -51,6 +51,7 @@ func (m *Machine) setTrust(name string, trusted bool) {
 			m.refuse(protocol.BadArguments, "%v", err)
 			return
 		}
+		m.counts.Trust(hashCaller(stem, m.seed))
 	} else if at := slices.Index(u.trusted, string(stem)); at >= 0 {
 		u.trusted = slices.Delete(slices.Clone(u.trusted), at, at+1)
 	}

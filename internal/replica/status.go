@@ -59,6 +59,7 @@ func (r *Replica) Status() status.Status {
 		own.Probation, own.Schedule = probationOf(s), scheduleOf(s)
 		own.Quotas, own.Relays = s.Usage.Quotas(&s.Catalog.Limits), s.Catalog.Relays
 		own.Patience = patienceOf(s.Catalog)
+		own.Unproven, own.Trusted = s.Catalog.Unproven(s.Catalog.Active()), s.Catalog.Trusted
 		for _, q := range own.Quotas {
 			if alarm := q.Alarm(); alarm != "" {
 				own.Alarms = append(own.Alarms, alarm)
@@ -170,6 +171,8 @@ func probationAlarm(c *machine.Catalog, now time.Time) string {
 		return fmt.Sprintf("version %d failed %d of its first %d calls", v.Number, v.Probation.Failures, v.Probation.Calls)
 	}
 	switch v := c.Active(); {
+	case v.Probation.Inconclusive && v.Probation.Verdict != protocol.ProbationOverruled:
+		return inconclusiveAlarm(v)
 	case v.Why == protocol.ByProbation && now.Sub(time.Unix(0, v.ActivatedAt)) < returnAlarmFor:
 		return fmt.Sprintf("%s, so the rules of version %d have returned, as version %d", failed(&c.Versions[v.Number-2]), v.Restores, v.Number)
 	case v.Probation.Verdict == protocol.ProbationFailed:
@@ -182,6 +185,17 @@ func probationAlarm(c *machine.Catalog, now time.Time) string {
 		return fmt.Sprintf("the rules of version %d failed their probation, and their conversion is still in use. Upgrade with --repair, or accept it with `rulebook migration resume`", c.Migration.Version)
 	}
 	return ""
+}
+
+func inconclusiveAlarm(v *machine.Version) string {
+	p := v.Probation
+	sign := fmt.Sprintf("failed more than %d calls in its probation", p.Allowed)
+	if p.Jump.Method != "" {
+		sign = p.Jump.String()
+	}
+	return fmt.Sprintf("version %d %s, and is still active, because one untrusted caller or an old flaw may be why. "+
+		"The call that passed the limit came from %s. If the rules are wrong, run `rulebook rollback` or upgrade to corrected ones. "+
+		"If they are sound, accept them with `rulebook migration resume`. To let a gateway decide alone, see `rulebook trust --help`", v.Number, sign, p.TrippedBy)
 }
 
 func scheduleAlarm(c *machine.Catalog) string {

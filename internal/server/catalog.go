@@ -77,17 +77,18 @@ func (s *Server) versions(ctx context.Context) (*api.VersionList, *api.Refusal) 
 	}
 	list := &api.VersionList{Index: now.Index}
 	for i := range catalog.Versions {
-		list.Versions = append(list.Versions, versionOf(&catalog.Versions[i]))
+		list.Versions = append(list.Versions, versionOf(catalog, &catalog.Versions[i]))
 	}
 	return list, nil
 }
 
-func versionOf(v *machine.Version) *api.Version {
+func versionOf(catalog *machine.Catalog, v *machine.Version) *api.Version {
 	return &api.Version{
 		Number: v.Number, Name: text(v.Description.Name), Label: text(v.Description.Label), Layout: v.Description.Layout,
 		Module: v.Module.String(), Size: v.Size, FirstIndex: v.First, LastIndex: v.Last,
 		ActivatedAt: v.ActivatedAt, By: text(v.By), Repair: v.Repair, MigratedIndex: v.MigratedAt, Rehearsal: text(v.Rehearsal),
 		Why: string(v.Why), Restores: v.Restores, Probation: probationOf(v.Probation), Request: v.Request[:],
+		Unproven: new(catalog.Unproven(v)),
 	}
 }
 

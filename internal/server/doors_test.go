@@ -55,7 +55,7 @@ var doors = []struct {
 	{"Take a backup", "`--read archive,status`", "archive copier archiver", true, []string{"Backup", "ReadReleased"}}, // the command also asks for the status
 	{"Run [an archiver]", "`--archiver`", "archiver", false, []string{"ReportArchive", "Outlet:ARCHIVE"}},
 	{"Change the rules, start a job, or do anything else", "`--role operator`", "", true, []string{
-		"GET /v1/timers/stuck", "StuckTimers", "Stage", "Activate", "Rollback", "Steer", "SetQuotas", "RaiseLevel", "ChangeVoters", "SetPatience", "Download", "StartJob",
+		"GET /v1/timers/stuck", "StuckTimers", "Stage", "Activate", "Rollback", "Steer", "SetQuotas", "RaiseLevel", "ChangeVoters", "SetPatience", "Trust", "Download", "StartJob",
 		"DropTable", "Revoke", "SetRelays", "Rehearse", "Cue", "PostPlan", "RetireArchive", "RevokeFirst", "Vouch", "Resolve", "ReadLog", "Rejoin", "Bootstrap", "Outlet", "Outlet:RETIRED_ARCHIVE",
 	}},
 	{holders: "other nod every caller support", doors: []string{"Position:claim"}}, // which takes room among the receipts

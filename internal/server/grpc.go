@@ -152,10 +152,11 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 		return nil, grpcError(refusal)
 	}
 	reply := &api.ProgressReply{
-		Active:    versionOf(catalog.Active()),
+		Active:    versionOf(catalog, catalog.Active()),
 		Staged:    s.stagedOf(catalog, catalog.Find(module)),
 		Migration: migrationOf(catalog),
 		Schedule:  scheduleOf(catalog.Schedule),
+		Trusted:   catalog.Trusted,
 	}
 	if reply.Staged != nil {
 		reply.Staged.Description = s.backend.Compiled(module)
@@ -167,7 +168,7 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 	if v, obstacle := catalog.Previous(); obstacle != nil {
 		reply.Obstacle = text(obstacle.Error())
 	} else {
-		reply.Fallback = versionOf(v)
+		reply.Fallback = versionOf(catalog, v)
 	}
 	return reply, nil
 }

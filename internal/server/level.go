@@ -26,6 +26,9 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 		return nil, grpcError(refusal)
 	}
 	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.RaiseLevel, Level: r.Level}, r.Id, r.Deadline)
+	if refusal == nil {
+		refusal = s.trustDeveloper(ctx, int(r.Level))
+	}
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}

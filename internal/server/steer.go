@@ -108,6 +108,7 @@ func probationOf(p protocol.Probation) *api.Probation {
 		return nil
 	}
 	out := &api.Probation{Verdict: string(p.Verdict), Window: p.Window, Allowed: p.Allowed, Calls: p.Calls, Failures: p.Failures, ExpectedRises: p.ExpectedRises}
+	out.Inconclusive, out.TrippedBy = p.Inconclusive, text(p.TrippedBy)
 	if j := p.Jump; j.Method != "" {
 		out.Jump = &api.Jump{Method: j.Method, Outcome: j.Outcome, Before: outcomesOf(j.Before), Now: outcomesOf(j.Now)}
 	}

@@ -100,25 +100,38 @@ func failsRarely(e ending, victims uint32) protocol.Outcomes {
 	return e.Outcomes
 }
 
-// rollbacks upgrades from old to next after every 5,000 calls, and counts the jumps. The clients have one name, two, or one each, by turns.
+// rollbacks upgrades from old to next after every 5,000 calls, and counts the jumps. The clients have one trusted name, two others, or one each, by turns.
 // If the layout is kept, the rules without the defect give the second opinions.
 func rollbacks(old, next []ending, d defect, l outcomes.Limits, keepsLayout bool) (jumps, upgrades int) {
-	const every = 5000
+	const every, methods = 5000, 256
+	positions := make([]int, methods)
+	for i := range positions {
+		positions[i] = i
+	}
 	window := int(protocol.UsualTerms.Window)
 	for at := every; at+window <= len(next); at += every {
 		names := []uint32{1, 2, 1 << 20}[upgrades%3]
 		upgrades++
-		var recent [256]outcomes.Recent
+		counts := outcomes.Counts{Recent: make([]outcomes.Split, methods)}
+		partyOf := func(e ending) outcomes.Party {
+			if names == 1 {
+				return outcomes.Trusted
+			}
+			return counts.PartyOf(outcomes.Caller(1 + e.client%names))
+		}
 		for _, e := range old[max(at-100_000, 0):at] {
-			recent[e.kind].Count(outcomes.Caller(1+e.client%names), e.Outcomes)
+			counts.Remember(int(e.kind), partyOf(e), e.Outcomes)
 		}
-		var trials [len(recent)]outcomes.Trial
-		for kind := range trials {
-			trials[kind] = recent[kind].Trial()
-		}
+		counts = counts.NextOnProbation(l, 0, positions)
 		for _, e := range next[at : at+window] {
-			ask := func() outcomes.Opinion { return e.opinion(keepsLayout) }
-			if trials[e.kind].Count(outcomes.Caller(1+e.client%names), d(e, uint32(at)), l, ask) != "" {
+			p, by, call, finding := counts.Probation, partyOf(e), d(e, uint32(at)), outcomes.Nothing
+			p.Count(int(e.kind), by, call)
+			if call.Declined > 0 {
+				finding = p.Declined(int(e.kind), by, func() outcomes.Opinion { return e.opinion(keepsLayout) })
+			} else if call.Failed > 0 {
+				finding, _ = p.Failed(int(e.kind), by, outcomes.Failure{Source: by, Counts: true}, protocol.UsualTerms)
+			}
+			if finding == outcomes.AtFault {
 				jumps++
 				break
 			}

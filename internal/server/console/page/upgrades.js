@@ -38,7 +38,8 @@ function onProbation(p, version) {
     row(h("b", `Version ${version} ${failed ? "failed its" : "is on"} probation`)),
     bar(failed ? "bad" : "rate", Math.min(p.calls / p.window, 1)),
     row(`${count(p.calls)} of ${some(p.window, "call")}`, toned(p.failures ? "warn" : "plain", `${count(p.failures)} failed, ${count(p.allowed)} allowed`)),
-    p.jump && jumped(p.jump));
+    p.jump && jumped(p.jump),
+    p.inconclusive && row(toned("warn", `Inconclusive at a call of ${p.tripped_by}. It stays, since one untrusted caller or an old flaw may be why.`)));
 }
 
 function scheduled(s) {

@@ -8,8 +8,8 @@ import (
 	"example.com/rulebook/internal/release"
 )
 
-// A shadow holds the entries that were written during a probation, as the proven rules would have left them. It is part of the
-// state, and is never changed in place, so a head needs no copy of it. The zero value is no shadow. understudy.go keeps it.
+// A shadow is level 5's. It holds the entries that were written during a probation, as the proven rules would have left them. It is part of the
+// state, and is never changed in place, so a head needs no copy of it. The zero value is no shadow. level5_understudy.go keeps it.
 type shadow struct {
 	of      uint32 // the version with those rules
 	fuel    int64  // of all the commands that it has followed or deferred
@@ -23,6 +23,10 @@ type shadow struct {
 	bytes    int64
 	sum      table.Sum
 	root     *shadowNode
+}
+
+func castsShadows(level int) bool {
+	return release.OnlyNewFailuresCount.At(level) && !release.ProbationJudgesCallers.At(level)
 }
 
 // A shade is one entry of a shadow, or the lack of one.
@@ -119,7 +123,7 @@ func (h *shade) sum(seed uint64) table.Sum {
 
 // encodeSummary is all that the digest takes.
 func (s *shadow) encodeSummary(e *encoder, level int) {
-	if release.OnlyNewFailuresCount.At(level) {
+	if castsShadows(level) {
 		e.uint32(s.of)
 		e.int64(s.fuel)
 		e.flag(s.partial)
@@ -151,7 +155,7 @@ func (s *shadow) encode(e *encoder, level int) {
 }
 
 func (s *shadow) decode(d *decoder, u *upgrades, seed uint64) {
-	if !release.OnlyNewFailuresCount.At(u.level) {
+	if !castsShadows(u.level) {
 		return
 	}
 	s.of, s.fuel, s.partial = d.uint32(), d.int64(), d.flag()

@@ -4,7 +4,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
-	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -12,7 +11,7 @@ import (
 // rules follow a probation's writes, in a shadow of the entries. If they fail the call there too, it would have failed with no upgrade.
 //
 // Most probations meet no such call. So the shadow only keeps each entry as it was before its first write, and defers the commands.
-// Its work holds up every call, so it catches up by slices, and questions.go says what a call that waits for it counts as.
+// Its work holds up every call, so it catches up by slices, and level5_questions.go says what a call that waits for it counts as.
 
 // These bound the shadow. Changing them changes results.
 const (
@@ -30,7 +29,7 @@ func (m *Machine) castShadow() {
 	c := m.Catalog()
 	active, inherited := c.Active(), m.shadow
 	m.shadow = shadow{}
-	if active.Probation.Verdict != protocol.ProbationRunning || !release.OnlyNewFailuresCount.At(c.Level) {
+	if active.Probation.Verdict != protocol.ProbationRunning || !castsShadows(c.Level) {
 		return
 	}
 	proven := c.provenReferee()

@@ -60,13 +60,14 @@ func (s *understudy) rowsMet() []byte {
 		}
 		if found && r.Decode(&stored, record) == nil {
 			var tables []uint8
+			read := s.reads.tables[string(t.key)]
 			for _, row := range stored.Rows {
-				if r.Tables[row.Table].List && t.read.has(row.Table) {
-					t.read.add(r.Tables[row.Table].Owner)
+				if r.Tables[row.Table].List && read.has(row.Table) {
+					read.add(r.Tables[row.Table].Owner)
 				}
 			}
 			for _, row := range stored.Rows {
-				if !r.Tables[row.Table].List && t.read.has(row.Table) && r.hasTable(s.of, row.Table) {
+				if !r.Tables[row.Table].List && read.has(row.Table) && r.hasTable(s.of, row.Table) {
 					tables = append(tables, row.Table)
 				}
 			}

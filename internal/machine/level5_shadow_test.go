@@ -14,8 +14,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine/table"
-	"example.com/rulebook/internal/proof/known"
-	"example.com/rulebook/internal/release"
 )
 
 var buildSpoiling = sync.OnceValues(func() ([]byte, error) { return build.Module(context.Background(), "testdata/spoiling") })
@@ -27,7 +25,7 @@ type plans struct {
 	wasm []byte
 }
 
-func startPlans(t *testing.T) plans { return startPlansAt(t, release.Highest) }
+func startPlans(t *testing.T) plans { return startPlansAt(t, 5) }
 
 func startPlansAt(t *testing.T, level int) plans {
 	if testing.Short() {
@@ -384,7 +382,7 @@ func TestAFullShadowIsTheSameOnAnyNumberOfWorkers(t *testing.T) {
 	}
 	var digests []protocol.Digest
 	for _, workers := range []int{1, 2, 4} {
-		m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: stepsModule(t, "a11")}, Options{Workers: workers, Grain: 1})
+		m := start(t, Genesis{Voters: 1, Level: 5, Module: stepsModule(t, "a11")}, Options{Workers: workers, Grain: 1})
 		defer m.Close()
 		var opens, wakes []Command
 		for key := range 2000 {
@@ -431,16 +429,23 @@ func TestAShadowHoldsWhatAMapWould(t *testing.T) {
 	}
 }
 
-func TestTheStartOfAJobPaysForNoThousandsThatTheShadowHasDeferred(t *testing.T) {
+func TestARowThatATimerMakesUnderEveryVersionIsNoNewRow(t *testing.T) {
 	p := startPlans(t)
-	if known.Bug(t, "one command ran .* calls again") {
-		return
-	}
 	p.upgrade("d")
-	p.rush(9000, "choose", `"plan": 1`)
-	before := p.deferred()
-	receiptOf(t, p.Machine, Command{Kind: Job, JobID: "1", Name: "promote"})
-	if ran := before - p.deferred(); ran > 1000 {
-		t.Errorf("one command ran %d calls again", ran)
+	apply(t, p.Machine, call(t, p.Machine, "order", `{"key": "a"}`))
+	if err := p.Apply(p.Time()+2*second, encodeAll([]Command{call(t, p.Machine, "share", `{"key": "a"}`)}), nil); err != nil {
+		t.Fatal(err)
+	}
+	if p.awaitAnswers(); p.tally.Calls < 2 || p.tally.Failures > 0 {
+		t.Errorf("an old flaw led to %+v", p.tally)
+	}
+}
+
+func TestANewRowThatNoCallReadsShieldsNoSpoiltOne(t *testing.T) {
+	p := startPlans(t)
+	p.choose("a", 1)
+	p.upgrade("i")
+	if p.choose("a", 1); p.outlasts("a") {
+		t.Error("the version has stayed")
 	}
 }

@@ -1,0 +1,187 @@
+package outcomes
+
+import (
+	"time"
+
+	"example.com/rulebook/api/protocol"
+)
+
+// A Probation judges a version by whose calls end badly under it. These are its rules, which the code cites:
+//
+//  1. Each party's calls are counted apart, and compared with that party's own earlier calls. Only its first Window calls count.
+//  2. The version is at fault if a limit is passed without any one untrusted party. The limits are the failures that the terms allow,
+//     and a jump in one method's failures or declines.
+//  3. It is at fault too if more failures than allowed are of calls that the earlier rules pass, and are nearly all the calls of every known party.
+//  4. If a limit is passed in any other way, the probation is inconclusive. The count goes on, or one caller could end it so.
+//  5. It is over after Window calls without any one untrusted party. If there may be others to wait for, that party's calls count only after an hour.
+//
+// So what one untrusted party sends adds no evidence under rule 2, and takes none away. Under rule 3 it decides alone only if nobody else calls.
+type Probation struct {
+	Limits     Limits
+	Began      int64    // in logged time
+	Known      PartySet // those that have called under this version or the one before
+	Accustomed bool     // the one before had calls, so Known says who uses the cluster
+	Parties    [parties]Standing
+	Methods    []Comparison
+	Writes     []Write // see writes.go
+}
+
+// A Standing is one party's share in a probation.
+type Standing struct {
+	Calls       uint32
+	Failures    uint32 // that count against the terms, and rest on its word
+	Regressions uint32 // its calls that failed, and that the earlier rules pass
+}
+
+// A Comparison is one method's calls under the version on probation, and under the one before. With none before, it finds no jump.
+type Comparison struct {
+	Before, Now   Split
+	Failures      [parties]uint32 // that count towards a jump, by the party on whose word they rest
+	NewlyDeclined [parties]uint32 // declined calls that the earlier rules were asked about, and would have accepted
+}
+
+const (
+	// othersAwaited is for how long one party's calls cannot end a probation.
+	othersAwaited = int64(time.Hour)
+	// nearlyAll is the share of rule 3.
+	nearlyAll = Whole * 9 / 10
+	// spareNewDeclines are put down to chance.
+	spareNewDeclines = 80
+)
+
+// A Finding is what one call has shown of the version. A later one is graver.
+type Finding uint8
+
+// The findings.
+const (
+	Nothing Finding = iota
+	Inconclusive
+	AtFault
+)
+
+// A Failure is what is known of a failed call.
+type Failure struct {
+	Source     Party // on whose word it rests
+	Counts     bool  // towards a jump
+	Unexcused  bool  // against the terms too, since no proven rules fail it
+	Regression bool  // the earlier rules pass it
+}
+
+// Hears reports whether a party's next call counts, by rule 1.
+func (p *Probation) Hears(by Party, terms protocol.Terms) bool {
+	return p.Parties[by].Calls < terms.Window
+}
+
+// Count adds one call. Failed or Declined must follow, if it ended so.
+func (p *Probation) Count(method int, by Party, call protocol.Outcomes) {
+	p.Known = p.Known.With(by)
+	p.Parties[by].Calls++
+	now := &p.Methods[method].Now[by]
+	*now = now.Plus(call)
+}
+
+// Failed judges the version after a failed call. It also reports whether the finding is of a jump.
+func (p *Probation) Failed(method int, by Party, f Failure, terms protocol.Terms) (finding Finding, jumped bool) {
+	c := &p.Methods[method]
+	if f.Counts {
+		c.Failures[f.Source]++
+	}
+	if f.Unexcused {
+		p.Parties[f.Source].Failures++
+	}
+	if f.Regression {
+		p.Parties[by].Regressions++
+	}
+	_, failures := weigh(func(q Party) int64 { return int64(p.Parties[q].Failures) })
+	if failures > int64(terms.Allowed) || p.failsEverybody(terms) {
+		return AtFault, false
+	}
+	finding = c.failuresJump(p.Limits)
+	return finding, finding != Nothing
+}
+
+// failsEverybody is rule 3.
+func (p *Probation) failsEverybody(terms protocol.Terms) bool {
+	var regressions int64
+	for q, s := range p.Parties {
+		if p.Known.has(Party(q)) && shareOf(s.Regressions, max(s.Calls, 1)) < nearlyAll {
+			return false
+		}
+		regressions += int64(s.Regressions)
+	}
+	return regressions > int64(terms.Allowed)
+}
+
+// failuresJump allows each party twice its earlier share of failures. A party with few calls may have been lucky,
+// so it is also allowed twice the share of all parties, without the failures of the one that had most.
+func (c *Comparison) failuresJump(l Limits) Finding {
+	total := c.Before.Total()
+	if total.Calls == 0 {
+		return Nothing
+	}
+	var most uint32
+	for _, o := range &c.Before {
+		most = max(most, o.Failed)
+	}
+	usual, unseen := shareOf(total.Failed-most, total.Calls), shareOf(unseenFailures, total.Calls)
+	return find(spareFailures*Whole, func(q Party) int64 {
+		own := shareOf(c.Before[q].Failed, max(c.Before[q].Calls, 1))
+		allowed := max(int64(l.Failed), 2*(max(own, usual)+unseen))
+		return int64(c.Failures[q])*Whole - allowed*int64(c.Now[q].Calls)
+	})
+}
+
+// Declined judges the version after a declined call. Declines also rise under sound rules, as when many accounts run empty.
+// So while a party's share is high, it asks what the earlier rules make of the call. If they cannot run, the share alone decides.
+func (p *Probation) Declined(method int, by Party, ask func() Opinion) Finding {
+	c := &p.Methods[method]
+	total := c.Before.Total()
+	// beyond returns by how many calls, times Whole, a party's declines have gone further than a part of the way to 100%.
+	beyond := func(q Party, part uint32) int64 {
+		before := c.Before[q]
+		if before.Calls == 0 {
+			before = total
+		}
+		return int64(c.Now[q].Declined)*Whole - declinesAllowed(part, before)*int64(c.Now[q].Calls)
+	}
+	if total.Calls == 0 || beyond(by, doubted) <= 0 {
+		return Nothing
+	}
+	switch ask() {
+	case CannotRun:
+		if total.Calls < leastBefore {
+			return Nothing
+		}
+		return find(spareDeclines*Whole, func(q Party) int64 { return beyond(q, p.Limits.Declined) })
+	case WouldAccept:
+		c.NewlyDeclined[by]++
+	}
+	return find(spareNewDeclines, func(q Party) int64 {
+		newly := int64(c.NewlyDeclined[q])
+		if rulesAreWhy := 2*newly*Whole > beyond(q, 0); rulesAreWhy && beyond(q, doubted) > 0 {
+			return newly
+		}
+		return 0
+	})
+}
+
+// find applies rules 2 and 4 to a jump.
+func find(limit int64, evidence func(Party) int64) Finding {
+	switch all, withoutAnyOne := weigh(evidence); {
+	case withoutAnyOne > limit:
+		return AtFault
+	case all > limit:
+		return Inconclusive
+	}
+	return Nothing
+}
+
+// Progress returns how many calls count towards the window at a logged time, by rule 5.
+func (p *Probation) Progress(now int64) uint32 {
+	all, withoutAnyOne := weigh(func(q Party) int64 { return int64(p.Parties[q].Calls) })
+	alone := p.Known&(p.Known-1) == 0 && p.Accustomed
+	if alone || now-p.Began >= othersAwaited {
+		return uint32(all)
+	}
+	return uint32(withoutAnyOne)
+}

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"context"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
+)
+
+func (s *service) Trust(ctx context.Context, r *api.TrustRequest) (*api.SteerReply, error) {
+	if refusal := s.mayChange(); refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	if err := cluster.CheckCallersName(r.Name); err != nil {
+		return nil, grpcError(refuse(api.CodeBadRequest, "%v", err))
+	}
+	_, catalog, refusal := s.look(ctx)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	if !release.ProbationJudgesCallers.At(catalog.Level) { // a voter of an earlier release would halt at the command
+		return nil, grpcError(refuse(protocol.WrongLevel, "%s", machine.NoTrustYet(catalog.Level)))
+	}
+	command := machine.Command{Kind: machine.Trust, Name: r.Name}
+	if r.Withdraw {
+		command.Kind = machine.Distrust
+	}
+	return s.steer(ctx, command, r.Id, r.Deadline)
+}
+
+// trustDeveloper follows the raise of a development cluster, whose one caller a new one trusts from the start.
+func (s *service) trustDeveloper(ctx context.Context, level int) (refusal *api.Refusal) {
+	if s.credentials == nil && release.ProbationJudgesCallers.At(level) {
+		_, refusal = s.decide(ctx, machine.Command{Kind: machine.Trust, Name: developer.Name}, nil, 0)
+	}
+	return refusal
+}
