@@ -123,7 +123,7 @@ func TestAProbationJudgesByWhoFails(t *testing.T) {
 		"one caller's new declines":             {usual + "upgrade d1, x is-newly-declined 5000", alarm},
 		"the busiest caller's":                  {"a pays 10, x pays 9000, upgrade d1, x is-newly-declined 500, x hits-the-new-price 500", alarm},
 		"a caller and its successors":           {usual + "upgrade d1, x/x+2/x+3 hits-the-new-price 900", alarm},
-		"one caller's, and a few others'":       {usual + "upgrade d1, a/b hits-the-new-price 8, x hits-the-new-price 900", alarm},
+		"one caller's, and a few others'":       {usual + "upgrade d1, a/b hits-the-new-price 4, x hits-the-new-price 900", alarm},
 		"two callers' new failures":             {usual + "upgrade b1, a/b splits 40", back},
 		"two callers' new declines":             {usual + "upgrade n1, a/b pays 200", back},
 		"a crowd's new declines":                {"c* pays 900, upgrade n1, c* pays 120", back},

@@ -15,7 +15,7 @@ import (
 //  4. If a limit is passed in any other way, the probation is inconclusive. The count goes on, or one caller could end it so.
 //  5. It is over after Window calls without any one untrusted party. If there may be others to wait for, that party's calls count only after an hour.
 //
-// So what one untrusted party sends adds no evidence under rule 2, and takes none away. Under rule 3 it decides alone only if nobody else calls.
+// So under rule 2 the others must pass a limit by themselves, and no party can take their evidence away. Under rule 3 it decides alone only if nobody else calls.
 type Probation struct {
 	Limits     Limits
 	Began      int64    // in logged time
@@ -165,15 +165,16 @@ func (p *Probation) Declined(method int, by Party, ask func() Opinion) Finding {
 	})
 }
 
-// find applies rules 2 and 4 to a jump.
-func find(limit int64, evidence func(Party) int64) Finding {
+// find applies rules 2 and 4 to a jump. The evidence is what goes beyond the limit, of which some is put down to chance.
+// Leaving out one of two parties leaves half the calls, so those that remain are spared half as much.
+func find(spare int64, evidence func(Party) int64) Finding {
 	switch all, withoutAnyOne := weigh(evidence); {
-	case withoutAnyOne > limit:
-		return AtFault
-	case all > limit:
+	case all <= spare:
+		return Nothing
+	case withoutAnyOne <= spare/2:
 		return Inconclusive
 	}
-	return Nothing
+	return AtFault
 }
 
 // Progress returns how many calls count towards the window at a logged time, by rule 5.
