@@ -83,6 +83,8 @@ func (u *upgrade) checkUnproven(ctx context.Context, active uint32, needs needs)
 		state, advice := "is still on probation", "Wait until it has passed, as `rulebook status` shows"
 		if protocol.Verdict(versions[active-1].Probation.GetVerdict()) == protocol.ProbationFailed {
 			state, advice = "has failed its probation", "Correct it first, or accept it with `rulebook migration resume`"
+		} else if versions[active-1].Probation.GetInconclusive() {
+			state, advice = "has an inconclusive probation", "Correct it first, or accept it with `rulebook migration resume`"
 		}
 		refusal.Message = fmt.Sprintf("these rules have timers that must go on after a rollback, and version %d %s, so earlier rules that lack them could return. %s", active, state, advice)
 	}

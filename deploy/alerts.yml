@@ -98,7 +98,8 @@ groups:
         annotations: {summary: "The rules fail over 1% of calls. The logs show what they printed. See `rulebook rollback`."}
 
       - alert: RulebookDeclinesJumped
-        # A probation sees only a version's first calls, and only a rise that its rules cause. This sees a lesser or later one, whatever its cause.
+        # A probation sees only a version's first calls, and only a rise that its rules cause for a trusted caller, or for several.
+        # This sees a lesser or later one, whatever its cause.
         expr: >
           sum by (method, version) (rate(rulebook_method_calls_total{outcome="declined"}[2m]))
           / sum by (method, version) (rate(rulebook_method_calls_total[2m]))

@@ -29,7 +29,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Rehearsing an upgrade](rehearsal.md): real commands on the state that they met, and what blocks.
 - [What a rehearsal compares](what-a-rehearsal-compares.md): writes, outcomes and totals, and when it blocks.
 - [Keeping old rows by default](keeping-old-rows-by-default.md): when a rewrite keeps them, and when the operator must name what may go.
-- [A shadow for probation](a-shadow-for-probation.md): telling an old flaw from a row that new rules spoilt.
+- [A shadow for probation](a-shadow-for-probation.md): how level 5 tells an old flaw from a row that new rules spoilt.
+- [Judging a probation by who fails](judging-a-probation-by-who-fails.md): why level 6 drops the shadow, and lets no untrusted caller decide alone.
 - [Probation, rollback and schedules](probation.md): the state machine itself takes back rules that fail.
 - [Watching declines after an upgrade](watching-declines.md): what counts as a jump, and why one caller cannot force it.
 - [Sheets](sheets.md): prices in a section of the module, and reading what spreadsheets write.

@@ -1,5 +1,7 @@
 # A shadow for probation
 
+This is level 5's design. [Level 6 replaces it](judging-a-probation-by-who-fails.md).
+
 **The problem.** A call fails under the new rules, and under the old ones too. If it met an old flaw, counting it lets [one caller roll back a sound version](bugs/old-flaw-in-a-row-rolls-back-a-sound-version.md).
 If it met a row that the new rules spoilt, excusing it [passes those rules](bugs/rules-that-spoil-records-pass-their-probation.md). The state and the call can be the same in both cases, so only the row's past can tell.
 

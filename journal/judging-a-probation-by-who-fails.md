@@ -1,0 +1,55 @@
+# Judging a probation by who fails
+
+**The problem.** Level 5 promised that one caller cannot roll back sound rules, and broke that in at least four ways:
+
+- A new price met an old flaw, so that calls failed under both versions on the real row, and passed on [the shadow's](a-shadow-for-probation.md).
+- A timer copied a value from a row that only the new rules made.
+- A version that followed a rewrite had no shadow, so every failure counted.
+- A write was too large only beside a new table's row.
+
+Anyone could also become a method's inferred main caller. The shadow had forked replicas once, and could hold up calls for 0.6 s.
+No better shadow can help: a new price and a spoilt row are both just another value. So level 6 asks whose calls end badly.
+The five rules are at the head of `outcomes/probation.go`.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Count all calls together, and subtract each caller in turn, as level 5 does for jumps | It keeps one caller from convicting, but not from acquitting. Its good calls dilute the total, its failures before the upgrade raise the baseline, and its declines use up the 64 second opinions |
+| Judge each caller alone, and convict on two | Simple, but a crowd then needs 81 declines from each of two groups |
+| **Add up each caller's excess over its own earlier share, never below zero, and leave out the largest** | Chosen. One function, `weigh`, serves the limit on failures, both jumps and the window |
+| Require the whole margin for chance without any one caller | Tried. It missed rules that fail 1% of the accounts in 1 of 6 upgrades, with two callers that failed 32 and 17 of about 3,500 calls each. Half the margin catches all 6 |
+| Fail the probation as soon as one caller passes a limit, and keep the version | Then a caller could shield rules that fail everybody, by getting there first. So the probation is marked inconclusive, and the count goes on |
+
+## Failures that the earlier rules share
+
+The first plan counted these towards a jump, by their sender alone. Thinking through a hostile caller showed two faults in that.
+It can store a bad value through an old flaw, and let a trusted gateway trip on it. And `dev`, which is trusted, would roll back sound prices with bad input on an account that does not exist, which level 5 had stopped.
+
+So a probation notes who wrote each key: eight bytes for a write, in a list that only grows, so that an undo need only cut it short. It holds no values, and runs nothing again.
+A shared failure on keys that no call wrote cannot be the version's doing, unless a timer or a job spoilt them. One on written keys rests on its sender and their writers, and counts only if at most one of those is untrusted.
+
+This leaves pasts that look alike. Take a gateway that writes a row and then fails on it, under both versions. Either the new rules spoilt the row, or it held a bad value that the write kept or copied.
+We roll back, since the gateway is trusted. Following values from key to key would be the shadow again.
+Likewise, if one untrusted caller writes a row on which others fail, either it or the rules spoilt that row. We keep the version, and raise the alarm. Level 5's test that a full shadow tells these apart was dropped for that reason.
+
+## Floods
+
+A caller that sends 10,000 good calls could end a probation before anyone else had called. Leaving out the busiest untrusted caller for good would keep a sole gateway's versions unproven for ever, and an unproven version holds up some upgrades.
+So its calls count after an hour, or at once if it has been the only caller since the version before. A probation that is cut short records how many of its calls proved nothing.
+Only each caller's first 10,000 calls are judged, which bounds the second opinions that a flood can cost.
+
+"Fails nearly all calls" has the same trap, since one caller can send nearly all calls. It must hold for every known caller, including those that have called only under the version before.
+
+## The raise
+
+Level 5 does not know whose failures it has counted. Giving them to the trusted callers would let a stranger's 100 failures wait for a gateway's one. So a running probation begins again, and keeps only its baseline.
+
+## How often it is right
+
+`TestTheUsualLimitsOnTheWorkloads` upgrades after every 5,000 calls of Lanterna's workloads, with one trusted caller, two untrusted ones or a crowd, by turns. It counts only jumps.
+
+RESULTS
+
+`TestNoUntrustedCallerDecidesAProbation` is a seeded search. One caller sends bursts of bad input, newly failing calls, declines, spoilt rows, timers and good calls, before and after the upgrade, also behind a rewrite or an unproven version.
+Each past is run again on four workers, amid rewinds and restores, and must end with the same digest.
