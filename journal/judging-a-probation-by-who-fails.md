@@ -49,7 +49,20 @@ Level 5 does not know whose failures it has counted. Giving them to the trusted 
 
 `TestTheUsualLimitsOnTheWorkloads` upgrades after every 5,000 calls of Lanterna's workloads, with one trusted caller, two untrusted ones or a crowd, by turns. It counts only jumps.
 
-RESULTS
+| The new version | Layout | Rolled back, or failed | At level 5, in a longer run |
+|---|---|--:|--:|
+| Is sound | New | 0 of 996 | 0 of 1,906 |
+| Is sound, and half of the accounts run empty at that moment | New | 0 of 498 | 0 of 1,906 |
+| Is sound, and all of them do | New | 9 of 498 | 20 of 1,906 |
+| Declines every charge | Either | 498 of 498 | 1,906 of 1,906 |
+| Declines half of them | Same | 498 of 498 | 1,906 of 1,906 |
+| Fails every call of 1% of the accounts | Either | 498 of 498 | 1,906 of 1,906 |
+| Fails only their charges | Either | 335 of 498 | 1,488 of 1,906 |
+| Fails one call in a thousand | Either | 0 of 498 | 0 of 1,906 |
+
+    go test ./internal/proof/replay -v -run TestTheUsualLimitsOnTheWorkloads -probation.calls 100000
+
+So a small fault is caught less often, 67% against 78%. The runs differ in length, and level 6 asks more of the callers that remain when one is left out.
 
 `TestNoUntrustedCallerDecidesAProbation` is a seeded search. One caller sends bursts of bad input, newly failing calls, declines, spoilt rows, timers and good calls, before and after the upgrade, also behind a rewrite or an unproven version.
 Each past is run again on four workers, amid rewinds and restores, and must end with the same digest.
