@@ -28,6 +28,10 @@ The door already encodes a resend by an earlier version if the active one cannot
 So a keyed call that lacks an argument is ordered with a deadline in the past. It can fetch a receipt, but can never run. If there is no receipt, its caller gets `bad_arguments`, and the key is still free.
 That is done for every keyed call, and not only where an earlier version allowed the absence, because the first copy may have come through a replica of 1.4.0. A call with no key is refused without being ordered.
 
+## The rehearsal
+
+A replay cannot show whom a new requirement will refuse, since the log has no trace of how a zero was spelt. Nor does a probation count refusals. So the plan warns of each argument that becomes required. In a roll, it takes that from any voter that has the new release.
+
 ## What is left
 
 The door judges by the latest version that it has released, and the Go client by the latest that it has met. A call that was encoded just before the activation can run just after it, with zero.

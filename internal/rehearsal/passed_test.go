@@ -18,6 +18,7 @@ func TestWhatNoReplayedAnswerShowsIsStillNoPass(t *testing.T) {
 	}{
 		{"wider", "buy", `{}`, []string{"passed"}},
 		{"coupon", "buy", `{"coupon": ""}`, []string{"warned", "in the arguments of buy, coupon is gone. A caller that still sends it may be refused"}},
+		{"required", "buy", `{}`, []string{"warned", "buy now requires coupon. A caller whose JSON leaves out a zero will be refused, which no probation counts"}},
 		{"float", "buy", `{}`, []string{"warned", "in the reply of buy, net was int32 and is now float64. A caller may fail to read it, after its call has run"}},
 		{"swapped", "buy", `{}`, []string{"warned", "in the reply of buy, net was field 1 and is now field 2. A caller may fail to read it, after its call has run"}},
 		{"endless", "crash", `{}`, []string{"warned", "1 of 1 call would get another answer"}},

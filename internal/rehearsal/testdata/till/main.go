@@ -20,6 +20,11 @@ type (
 	None    struct{}
 )
 
+type StrictOrder struct {
+	Account string
+	Coupon  string `rulebook:"required"`
+}
+
 var (
 	accounts      = sdk.Records[Account]()
 	refill, renew = accounts.Timer("refill"), accounts.Timer("renew")
@@ -66,6 +71,8 @@ func init() {
 	switch {
 	case has("coupon"):
 		method = buy[Name, struct{ Net, VAT int32 }]()
+	case has("required"):
+		method = buy[StrictOrder, struct{ Net, VAT int32 }]()
 	case has("wider"):
 		method = buy[Order, struct{ Net, VAT, Gross int64 }]()
 	case has("float"):
