@@ -42,3 +42,8 @@ Two older habits of the drill would have spoilt these workloads:
 
 At full size a replica lets its turn pass during a rewrite, and a longer period would leave the windows with none. The drill could always ask for one, but that would add to those of the defaults.
 It asks only if none has been written 15 s before the last window ends. No status says that one is under way, so a slow one may still get company, which errs against us. A backup is the only request there is, and the drill hangs up at its first byte.
+
+## An older release as the reference
+
+`--source` built the other release's rules too, and checked them against our model. That held only while the rules never changed, and they now do. It builds our rules on that release's SDK, with its `rulebook`.
+A gain in the SDK or the compiler therefore still shows against the reference, and a gain in Lanterna's own code does not.

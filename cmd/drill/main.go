@@ -168,7 +168,7 @@ type runCommand struct {
 	// Set it to trace a slow window. Its gain was not measured. See journal/drill-checks.md.
 	KeepLogs bool   `help:"Keep the replicas' logs even if all goes well."`
 	Voters   int    `default:"7" enum:"1,3,7,9" help:"Start this many voters: 1 with no distances, or 3, 7 or 9 in three sites."`
-	Source   string `placeholder:"DIR" help:"Build rulebook, the rules and the gateways from this checkout, such as an older release's, and not from the drill's own."`
+	Source   string `placeholder:"DIR" help:"Build rulebook and the gateways from this checkout, such as an older release's, and the drill's own rules on its SDK."`
 	// Timeout shows what impatient callers would get. It is off because a command that is given up may leave its account unchecked.
 	// Set it to measure overload as such callers see it. It gains no speed. See journal/surges-and-shares.md.
 	Timeout        time.Duration `placeholder:"TIME" help:"Have the Go clients give up a command after this long, such as 1s, and not a minute."`

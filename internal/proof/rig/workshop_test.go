@@ -7,8 +7,11 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"testing/fstest"
 	"time"
 )
 
@@ -63,5 +66,25 @@ func TestNothingOutlivesADrillThatIsKilled(t *testing.T) {
 	}
 	if left, _ := os.ReadDir(parent); len(left) > 0 {
 		t.Errorf("%v is left", left)
+	}
+}
+
+func TestAnotherReleaseRunsOurRulesOnItsOwnSDK(t *testing.T) {
+	w, err := Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer w.Close()
+	other, theirs := t.TempDir(), &fstest.MapFile{Data: []byte("theirs")}
+	if err := os.CopyFS(other, fstest.MapFS{"go.mod": theirs, "sdk/sdk.go": theirs, lanterna + "/RULES.md": theirs}); err != nil {
+		t.Fatal(err)
+	}
+	if err := w.UseSource(other); err != nil {
+		t.Fatal(err)
+	}
+	for path, want := range map[string]string{"RULES.md": "# Lanterna", "../../go.mod": "theirs", "../../sdk/sdk.go": "theirs"} {
+		if got, err := os.ReadFile(filepath.Join(w.rules, path)); err != nil || !strings.HasPrefix(string(got), want) {
+			t.Errorf("%s begins %.20q: %v", path, got, err)
+		}
 	}
 }
