@@ -21,7 +21,9 @@ func TestEachWindowHasTheFloorAndTheLeadersOfItsOwnSeconds(t *testing.T) {
 	windows := []report.Window{{}, {At: seconds(5)}, {At: seconds(10)}}
 	d.addFloor(windows, figures.Window)
 	for i, want := range []report.Window{
-		{FloorP99: millis(24), Leaders: []string{"a1"}}, {FloorP99: millis(29), Leaders: []string{"a1", "b1"}}, {FloorP99: millis(31), Leaders: []string{"b1"}},
+		{FloorP99: millis(24), Leaders: []string{"a1"}},
+		{FloorP99: millis(29), Leaders: []string{"a1", "b1"}},
+		{FloorP99: millis(31), Leaders: []string{"b1"}},
 	} {
 		if got := windows[i]; got.FloorP99 != want.FloorP99 || !slices.Equal(got.Leaders, want.Leaders) {
 			t.Errorf("window %d is %+v", i, got)

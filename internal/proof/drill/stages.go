@@ -10,13 +10,15 @@ import (
 	"example.com/rulebook/internal/proof/drill/figures"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/watch"
-	"example.com/rulebook/internal/replica/order"
 )
+
+// stageNames are the labels of rulebook_stage_seconds, in the order in which a call passes them.
+var stageNames = []string{"admit", "gather", "order", "queue", "execute", "attest"}
 
 // addStages gives each window the waits of the calls that the voters timed in it.
 func addStages(windows []report.Window, readings [][]reading, voters []client.Replica) {
 	for i := range min(len(windows), len(readings)-1) {
-		for _, name := range order.StageNames {
+		for _, name := range stageNames {
 			if stage, timed := stageBetween(name, readings[i], readings[i+1], voters); timed {
 				windows[i].Stages = append(windows[i].Stages, stage)
 			}

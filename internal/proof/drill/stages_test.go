@@ -19,7 +19,9 @@ func TestASlowWindowNamesItsStageAndItsVoter(t *testing.T) {
 			Within: map[float64]int{0.001: quick, 0.016: quick, 0.032: quick + slow, math.Inf(1): quick + slow},
 		}}}}
 	}
-	r := report.Result{Windows: []report.Window{{WriteP99: millis(25)}, {At: seconds(5), WriteP99: millis(60)}, {At: seconds(10), WriteP99: millis(30)}}}
+	r := report.Result{Windows: []report.Window{
+		{WriteP99: millis(25)}, {At: seconds(5), WriteP99: millis(60)}, {At: seconds(10), WriteP99: millis(30)},
+	}}
 	addStages(r.Windows, [][]reading{
 		{after(1, 1000, 500), after(1, 0, 0), {}},
 		{after(1, 1100, 500), after(1, 100, 0), after(1, 0, 100)},
@@ -31,7 +33,8 @@ func TestASlowWindowNamesItsStageAndItsVoter(t *testing.T) {
 	}
 	var text strings.Builder
 	r.WriteText(&text)
-	if want := "mean 3.9 ms, p99 within 32.0 ms, slowest at b1 with a mean of 30.0 ms; 1.0 ms and 1.0 ms in the best"; !strings.Contains(text.String(), want) {
-		t.Errorf("the report lacks %q:\n%s", want, &text)
+	const line = "mean 3.9 ms, p99 within 32.0 ms, slowest at b1 with a mean of 30.0 ms; 1.0 ms and 1.0 ms in the best"
+	if !strings.Contains(text.String(), line) {
+		t.Errorf("the report lacks %q:\n%s", line, &text)
 	}
 }

@@ -144,7 +144,9 @@ func TestAStationThatDoesNotBelongIsToldWhy(t *testing.T) {
 		_, err := Gather(ctx, listener, Options{Voters: voters("a1", "b1")})
 		gathered <- err
 	}()
-	for want, station := range map[string]Station{`no voter "z9"`: {Voter: "z9"}, `no voter at site "C"`: {Site: "C"}, "a station already": {Site: "A"}} {
+	for want, station := range map[string]Station{
+		`no voter "z9"`: {Voter: "z9"}, `no voter at site "C"`: {Site: "C"}, "a station already": {Site: "A"},
+	} {
 		station.Drill = listener.Addr().String()
 		if err := station.Run(ctx); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v", station, err)
