@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
@@ -24,7 +25,7 @@ func (u *upgrade) checkFallback(ctx context.Context, active uint32) error {
 		return nil
 	}
 	next, err := u.describeStaged(ctx)
-	if err != nil {
+	if next == nil {
 		return err
 	}
 	needs, err := needsOf(u.module, next, "these rules")
@@ -39,13 +40,69 @@ func (u *upgrade) checkFallback(ctx context.Context, active uint32) error {
 	return u.client.checkStopped(ctx, u.Module, next)
 }
 
-// describeStaged returns nil if the replica has not compiled the module.
+// describeStaged needs a replica that has compiled the module. If its own is late, it asks the other voters.
+// It returns no description and no error only if the version to replace has gone, so that the cluster refuses the activation.
 func (u *upgrade) describeStaged(ctx context.Context) (*Description, error) {
-	state, err := u.look(ctx)
-	if encoded := state.GetStaged().GetDescription(); len(encoded) > 0 {
-		return plain.share(encoded)
+	for began := time.Now(); time.Since(began) < u.client.config.Timeout; sleep(ctx, migrationPoll) {
+		state, err := u.look(ctx)
+		if err != nil || state.Active.GetNumber() > u.options.Replaces {
+			return nil, err
+		}
+		if !state.Staged.GetComplete() { // It was evicted.
+			if state, err = u.awaitVotes(ctx); err != nil {
+				return nil, err
+			}
+		}
+		encoded := state.Staged.GetDescription()
+		if len(encoded) == 0 {
+			encoded = u.askVotersToDescribe(ctx)
+		}
+		if len(encoded) > 0 {
+			return plain.share(encoded)
+		}
 	}
-	return nil, err
+	message := "no voter in reach has compiled the module, so its timers could not be checked, and nothing has changed"
+	return nil, &Error{Code: protocol.NotReady, Message: message, Retryable: true}
+}
+
+// askVotersToDescribe returns nil if none does so promptly.
+func (u *upgrade) askVotersToDescribe(ctx context.Context) (encoded []byte) {
+	voters, _, _ := u.client.candidates(ctx) // The caller tries again.
+	for _, voter := range voters {
+		ctx, cancel := context.WithTimeout(ctx, postWithin)
+		u.client.ask(ctx, voter, func(ctx context.Context, rpc api.RulebookClient) error {
+			state, err := rpc.Progress(ctx, &api.ProgressRequest{Module: u.Module})
+			encoded = state.GetStaged().GetDescription()
+			return err
+		})
+		if cancel(); len(encoded) > 0 {
+			break
+		}
+	}
+	return encoded
+}
+
+// checkRollback refuses a rollback that would void a schedule, or stop a timer that some version needs.
+func (c *Client) checkRollback(ctx context.Context, replaces uint32) error {
+	state, err := c.standing(ctx)
+	if err != nil {
+		return err
+	}
+	switch active := state.Active.GetNumber(); {
+	case active < replaces: // It could come in time for the rollback, unchecked.
+		return &Error{Code: protocol.WrongPredecessor, Message: fmt.Sprintf("version %d is active, not %d, and nothing was changed", active, replaces)}
+	case active > replaces: // The cluster refuses it.
+		return nil
+	case awaits(state.Schedule, replaces):
+		return voided(state.Schedule)
+	case state.Fallback == nil: // Likewise.
+		return nil
+	}
+	previous, _, err := c.Describe(ctx, state.Fallback.Number)
+	if err != nil {
+		return err
+	}
+	return c.checkStopped(ctx, state.Fallback.Module, previous)
 }
 
 // follows refuses a version that could not safely return after the module.
@@ -92,7 +149,6 @@ func (u *upgrade) checkUnproven(ctx context.Context, active uint32, needs needs)
 }
 
 // checkStopped refuses a module that lacks a timer of the active rules, if any version of its layout needs that.
-// Its description, next, may be nil if it has been a version.
 func (c *Client) checkStopped(ctx context.Context, module string, next *Description) error {
 	versions, err := c.versions(ctx)
 	if err != nil {
@@ -101,10 +157,6 @@ func (c *Client) checkStopped(ctx context.Context, module string, next *Descript
 	title := "these rules"
 	if first := slices.IndexFunc(versions, func(v *api.Version) bool { return v.Module == module }); first >= 0 {
 		title = fmt.Sprint("those of version ", versions[first].Number)
-		next, _, err = c.Describe(ctx, versions[first].Number)
-	}
-	if err != nil || next == nil {
-		return err
 	}
 	active, _, err := c.Describe(ctx, versions[len(versions)-1].Number)
 	if err != nil {
@@ -156,15 +208,13 @@ type needs struct {
 	title string
 }
 
-// needsOf trusts the layout in a module's section only if its description, d, is nil.
+// needsOf takes the layout from a module's description, d, and not from its section.
 func needsOf(module []byte, d *Description, title string) (needs, error) {
 	f, err := schema.FallbackIn(module)
 	if err != nil {
 		return needs{}, &Error{Code: CodeUnsafeFallback, Message: fmt.Sprintf("the section %s of %s is malformed: %v", schema.FallbackSection, title, err)}
 	}
-	if d != nil {
-		f.Layout = d.Layout
-	}
+	f.Layout = d.Layout
 	return needs{f, title}, nil
 }
 

@@ -76,6 +76,9 @@ func (u *upgrade) prepareRehearsal(ctx context.Context) error {
 			return err
 		}
 		if active := state.Active.GetNumber(); active >= u.options.Replaces {
+			if votedDown(state.Staged.Votes) != nil {
+				return nil // There may be nothing compiled to check, and the rehearsal meets the activation's refusal.
+			}
 			return u.checkFallback(ctx, active)
 		}
 		if err := u.awaitTurn(ctx, func(s *api.ProgressReply) bool { return s.Active.GetNumber() >= u.options.Replaces }); err != nil {
@@ -111,14 +114,20 @@ func (u *upgrade) rehearse(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	var unmeasured []string
 	if accounts[0].Records.Converts {
-		for _, disk := range u.client.disksOf(ctx, g.candidates) {
+		var disks []status.Disk
+		disks, unmeasured = u.client.disksOf(ctx, g.candidates)
+		for _, disk := range disks {
 			for _, account := range accounts {
 				account.MustFit(disk)
 			}
 		}
 	}
 	plan := g.judge(accounts)
+	for _, name := range unmeasured {
+		plan.Warn(fmt.Sprintf("nothing shows that the records would fit on the disk of %s, since it did not answer", name))
+	}
 	if terms := u.options.Probation; plan.NoWayBack != "" && (terms == nil || terms.Window > 0) {
 		return nil, &Error{Code: protocol.CannotRollBack, Message: protocol.NoWayBack(plan.Active.Version, plan.NoWayBack)}
 	}
@@ -358,21 +367,26 @@ func (r *rehearser) receive() (*api.RehearsalReport, error) {
 	return report, err
 }
 
-// disksOf returns those of the replicas that answer promptly. The others' are zero.
-func (c *Client) disksOf(ctx context.Context, replicas []Replica) []status.Disk {
+// disksOf returns those of the replicas that answer promptly. It names the others.
+func (c *Client) disksOf(ctx context.Context, replicas []Replica) (disks []status.Disk, silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, postWithin)
 	defer cancel()
-	disks := make([]status.Disk, len(replicas))
+	statuses, failures := make([]Status, len(replicas)), make([]*Error, len(replicas))
 	var all sync.WaitGroup
 	for i, r := range replicas {
 		all.Go(func() {
-			if own, err := c.Status(ctx, r.Name); err == nil {
-				disks[i] = own.Disk
-			}
+			_, failures[i] = c.ask(ctx, r, func(ctx context.Context, rpc api.RulebookClient) error { return readStatus(ctx, rpc, &statuses[i]) })
 		})
 	}
 	all.Wait()
-	return disks
+	for i, r := range replicas {
+		if failures[i] == nil {
+			disks = append(disks, statuses[i].Disk)
+		} else {
+			silent = append(silent, r.Name)
+		}
+	}
+	return disks, silent
 }
 
 // post leaves the plan at every replica that takes it promptly, for people to look at.

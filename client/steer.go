@@ -79,17 +79,8 @@ func (c *Client) standing(ctx context.Context) (state *api.ProgressReply, err er
 // still active. It returns the last index of that one. What it did to records stays done.
 // It fails with schedule_voided if a scheduled upgrade would then never come, and with unsafe_fallback if timers would stop that must not.
 func (c *Client) Rollback(ctx context.Context, replaces uint32) (index uint64, err error) {
-	state, err := c.standing(ctx)
-	if err != nil {
+	if err := c.checkRollback(ctx, replaces); err != nil {
 		return 0, err
-	}
-	if state.Active.GetNumber() == replaces && awaits(state.Schedule, replaces) {
-		return 0, voided(state.Schedule)
-	}
-	if state.Active.GetNumber() == replaces && state.Fallback != nil {
-		if err := c.checkStopped(ctx, state.Fallback.Module, nil); err != nil {
-			return 0, err
-		}
 	}
 	return c.rollBack(ctx, replaces, false)
 }

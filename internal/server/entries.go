@@ -38,7 +38,7 @@ func (s *Server) entries(ctx context.Context) (status.Entries, *api.Refusal) {
 	}
 	e := s.backend.Status().Entries
 	if e.Tables == nil {
-		return e, &api.Refusal{Code: api.CodeJoining, Message: "the replica is replacing its state: use another", Retryable: true}
+		return e, replacingState()
 	}
 	e.Timers = cmp.Or(e.Timers, &status.Timers{Timers: []status.Timer{}})
 	return e, nil

@@ -16,7 +16,7 @@ func (s *Server) checkHarm(ctx context.Context, c *machine.Command) *api.Refusal
 	if !slices.Contains([]machine.Kind{machine.Activate, machine.Job, machine.DropTable}, c.Kind) || c.Repair {
 		return nil
 	}
-	if known := s.backend.Catalog(); known != nil && len(known.Timers) == 0 {
+	if known := s.backend.Catalog(); known != nil && len(known.Timers) == 0 && known.Active().Number >= c.Replaces {
 		return nil
 	}
 	_, catalog, refusal := s.look(ctx)
@@ -28,13 +28,18 @@ func (s *Server) checkHarm(ctx context.Context, c *machine.Command) *api.Refusal
 
 // harmOf judges a command, or its rehearsal, by a catalog that is up to date.
 func (s *Server) harmOf(c *machine.Command, catalog *machine.Catalog) *api.Refusal {
-	if catalog == nil || c.Replaces != 0 && c.Replaces != catalog.Active().Number || c.Kind == machine.Job && c.Name != "" && catalog.LatestRun(c.JobID) != nil {
+	if catalog == nil {
+		return replacingState()
+	}
+	if c.Replaces != 0 && c.Replaces != catalog.Active().Number || c.Kind == machine.Job && c.Name != "" && catalog.LatestRun(c.JobID) != nil {
 		return nil // It is a repeat, or the machine refuses it.
 	}
 	timers := s.backend.Status().Timers
 	switch {
 	case c.Repair:
 		return nil
+	case timers == nil && len(catalog.Timers) > 0:
+		return replacingState()
 	case c.Kind == machine.Activate:
 		return cmp.Or(checkHeld(timers), checkModules(timers, s.advice.Room().Smallest.Memory))
 	}

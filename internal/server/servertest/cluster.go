@@ -168,7 +168,13 @@ func (c *Cluster) Admit(t testing.TB, name string, grant cluster.Grant) {
 
 // Frugal starts a second server for a replica, with a budget of so many bytes, and returns its address.
 func (c *Cluster) Frugal(t testing.TB, r *Replica, budget int64) string {
-	s := server.New(server.Config{Backend: r.Node, Credentials: c.Credentials(t, r.Name), Log: slog.New(slog.DiscardHandler), Budget: budget})
+	return c.Beside(t, r, server.Config{Backend: r.Node, Budget: budget})
+}
+
+// Beside starts a second server with a replica's credentials, and returns its address.
+func (c *Cluster) Beside(t testing.TB, r *Replica, config server.Config) string {
+	config.Credentials, config.Log = c.Credentials(t, r.Name), slog.New(slog.DiscardHandler)
+	s := server.New(config)
 	listener := listen(t)
 	go s.Serve(listener)
 	t.Cleanup(s.Stop)
