@@ -28,6 +28,7 @@ It can store a bad value through an old flaw, and let a trusted gateway trip on 
 
 So a probation notes who wrote each key: eight bytes for a write, in a list that only grows, so that an undo need only cut it short. It holds no values, and runs nothing again.
 A shared failure on keys that no call wrote cannot be the version's doing, unless a timer or a job spoilt them. One on written keys rests on its sender and their writers, and counts only if at most one of those is untrusted.
+The first version ignored timers. But a caller can set one before the upgrade, which then spoils a row that a gateway has just written. So a key on which a step has run for a call or a wake counts as unwritten.
 
 This leaves pasts that look alike. Take a gateway that writes a row and then fails on it, under both versions. Either the new rules spoilt the row, or it held a bad value that the write kept or copied.
 We roll back, since the gateway is trusted. Following values from key to key would be the shadow again.

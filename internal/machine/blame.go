@@ -41,15 +41,17 @@ func (m *Machine) watch(o *order, e *execution) error {
 	if !release.ProbationJudgesCallers.At(m.upgrades.level) {
 		return m.watchBelowLevel6(o, e)
 	}
-	if e.outcome == Refused || e.wake { // or the pace of wakes would decide a probation
-		return nil
-	}
 	if m.counts.Probation != nil {
 		return m.watchUnproven(o, e)
 	}
-	m.remember(m.partyOf(e), e)
+	if e.ran() {
+		m.remember(m.partyOf(e), e)
+	}
 	return nil
 }
+
+// ran reports whether a method ran to its end. Wakes do not count, or their pace would decide a probation.
+func (e *execution) ran() bool { return e.outcome != Refused && !e.wake }
 
 func (m *Machine) partyOf(e *execution) outcomes.Party {
 	if e.caller == trustedCaller {
@@ -68,9 +70,16 @@ func (m *Machine) remember(by outcomes.Party, e *execution) {
 // watchUnproven may come to a verdict. The call that is one too many is the last under its version, just as an activating command is.
 func (m *Machine) watchUnproven(o *order, e *execution) error {
 	v, p, roster := m.upgrades.active(), m.counts.Probation, m.counts.Roster
+	before := *p
+	if countSteps(e.log) > 0 {
+		m.noteWrites(outcomes.Steps, e)
+	}
+	if !e.ran() {
+		return nil
+	}
 	by := m.partyOf(e)
 	if v.Probation.Verdict == protocol.ProbationRunning && p.Hears(by, v.Probation.Terms) {
-		before, method, tally := *p, p.Methods[e.position], m.tally
+		method, tally := p.Methods[e.position], m.tally
 		if err := m.hear(by, o, e); err != nil {
 			*p, p.Methods[e.position], m.tally, m.counts.Roster = before, method, tally, roster
 			return err
@@ -80,15 +89,19 @@ func (m *Machine) watchUnproven(o *order, e *execution) error {
 		}
 	}
 	if e.outcome == OK && !e.readOnly {
-		for i := range e.accesses {
-			if a := &e.accesses[i]; a.Wrote() {
-				p.NoteWrite(table.Hash(a.Key(), m.seed).Lo, by)
-			}
-		}
+		m.noteWrites(by, e)
 	}
 	m.remember(by, e)
 	m.endProbationIfOver()
 	return nil
+}
+
+func (m *Machine) noteWrites(by outcomes.Party, e *execution) {
+	for i := range e.accesses {
+		if a := &e.accesses[i]; a.Wrote() {
+			m.counts.Probation.NoteWrite(table.Hash(a.Key(), m.seed).Lo, by)
+		}
+	}
 }
 
 // hear counts a call, and acts on what it shows.
@@ -139,8 +152,8 @@ func (m *Machine) hear(by outcomes.Party, o *order, e *execution) (err error) {
 //
 //   - If the earlier rules do not fail it, it counts in full, on its caller's word. So it does if none can run.
 //   - If they fail it too, and none of them is proven, it counts in full, on the word of its caller and of its rows' writers.
-//   - If proven rules fail it, the version is to blame only if it has spoilt a row. So it counts only if a call has written
-//     one of its rows since, and then only towards a jump, since such failures may always have been that common.
+//   - If proven rules fail it, the version is to blame only if it has spoilt a row. So it counts only if calls, and no timer,
+//     have written its rows since, and then only towards a jump, since such failures may always have been that common.
 func (m *Machine) examine(by outcomes.Party, o *order, e *execution) (outcomes.Failure, error) {
 	earlier := OK
 	opinion, err := m.askReferees(o, func(outcome Outcome) bool {

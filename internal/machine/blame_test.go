@@ -82,6 +82,8 @@ func (l *till) play(script string) {
 			l.order(d, Command{Kind: Ping})
 		case "raise":
 			l.order(0, Command{Kind: RaiseLevel, Level: release.Highest})
+		case "wake":
+			l.order(0, Command{Kind: Wake, Key: []byte(w[1])})
 		case "resume":
 			l.order(0, Command{Kind: Resume})
 		case "trust", "distrust", "revoke":
@@ -143,6 +145,9 @@ func TestAProbationJudgesByWhoFails(t *testing.T) {
 		"a row that a caller spoils":            {usual + "upgrade d1, x poisons 1 k, gy looks 1 k, gy arms 1 k, gy/a/b pays 900 k", alarm},
 		"one that it spoilt before the upgrade": {usual + "x poisons 1 k, upgrade d1, gy/a/b pays 900 k", alarm},
 		"one that its timer spoils":             {usual + "upgrade d1, gy pays 1 k, x arms 1 k, wait 2s, gy/a/b pays 900 k", alarm},
+		"one that its earlier timer spoils":     {usual + "x arms 1 k, upgrade d1, gy pays 1 k, wait 2s, gy/a/b pays 900 k", alarm},
+		"that, met by a trusted caller":         {usual + "x arms 1 k, upgrade d1, gy pays 1 k, wait 2s, gy arms 1 k, gy pays 900 k", alarm},
+		"that, after a wake":                    {usual + "x arms 1 k, upgrade d1, gy pays 1 k, wait 2s, wake k, gy pays 900 k", alarm},
 		"one that it spoils after a flood":      {usual + "upgrade d1, gy pays 1 k, x pays 66000, x poisons 1 k, gy pays 900 k", alarm},
 		"an alarm ends no probation":            {usual + "upgrade b1, x splits 500, a splits 20", back},
 		"good calls dilute nothing":             {usual + "upgrade n1, x looks 20000, gy pays 81", back},

@@ -48,13 +48,15 @@ func (c *Catalog) provenRepeat(later *Version) *Version {
 	return nil
 }
 
-// Unproven reports whether a version has yet to pass its probation, which therefore runs, or would begin again if a probation brought its rules back.
+// Unproven reports whether a version has yet to pass its probation.
+// That runs, or would begin again if a later probation brought its rules back.
 func (c *Catalog) Unproven(v *Version) bool {
 	return v.Probation.Verdict == protocol.ProbationRunning || c.unproven(v)
 }
 
 // unproven reports whether a version's probation was cut short, and too few calls have run since to have completed it.
-// Rules that failed theirs and stayed, though the rules before could have returned, are unproven too, until they pass one or an operator accepts them.
+// Rules that failed theirs and stayed, though the rules before could have returned, are unproven too,
+// until they pass one or an operator accepts them.
 func (c *Catalog) unproven(v *Version) bool {
 	if !release.ProbationOutlastsUpgrades.At(c.Level) {
 		return false

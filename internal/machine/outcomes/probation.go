@@ -13,9 +13,11 @@ import (
 //     and a jump in one method's failures or declines.
 //  3. It is at fault too if more failures than allowed are of calls that the earlier rules pass, and are nearly all the calls of every known party.
 //  4. If a limit is passed in any other way, the probation is inconclusive. The count goes on, or one caller could end it so.
-//  5. It is over after Window calls without any one untrusted party. If there may be others to wait for, that party's calls count only after an hour.
+//  5. It is over after Window calls without any one untrusted party.
+//     If there may be others to wait for, that party's calls count only after an hour.
 //
-// So under rule 2 the others must pass a limit by themselves, and no party can take their evidence away. Under rule 3 it decides alone only if nobody else calls.
+// So under rule 2 the others must pass a limit by themselves, and no party can take their evidence away.
+// Under rule 3 it decides alone only if nobody else calls.
 type Probation struct {
 	Limits     Limits
 	Began      int64    // in logged time

@@ -11,15 +11,21 @@ const MostWrites = 1 << 16
 // A Write has a key's hash, with the party that wrote the key in its lowest bits.
 type Write uint64
 
+// Steps stands for a party in the writes of timers, jobs and conversions. Nobody knows who set a timer before the probation.
+const Steps Party = parties
+
+// writers is how many values those bits have.
+const writers = 2 * parties
+
 // NoteWrite remembers who wrote the key with some hash.
 func (p *Probation) NoteWrite(key uint64, by Party) {
 	if len(p.Writes) < MostWrites {
-		p.Writes = append(p.Writes, Write(key&^(parties-1)|uint64(by)))
+		p.Writes = append(p.Writes, Write(key&^(writers-1)|uint64(by)))
 	}
 }
 
 // Source returns the one party on whose word a failure rests, given who called, and the hashes of the keys that the call used.
-// There is none if two untrusted parties had a hand in it, or might have. It also reports whether any call has written those keys.
+// There is none if two untrusted parties had a hand in it, or might have. It also reports whether calls, and no steps, have written those keys.
 func (p *Probation) Source(caller Party, keys []uint64) (source Party, found, written bool) {
 	if len(p.Writes) == MostWrites {
 		return 0, false, true
@@ -27,17 +33,18 @@ func (p *Probation) Source(caller Party, keys []uint64) (source Party, found, wr
 	var sieve [4096]bool // spares most writes the map
 	used := make(map[uint64]bool, len(keys))
 	for _, key := range keys {
-		sieve[key/parties%uint64(len(sieve))], used[key/parties] = true, true
+		sieve[key/writers%uint64(len(sieve))], used[key/writers] = true, true
 	}
-	var writers PartySet
+	var wrote PartySet
 	for _, w := range p.Writes {
-		if key := uint64(w / parties); sieve[key%uint64(len(sieve))] && used[key] {
-			writers = writers.With(Party(w % parties))
+		if key := uint64(w / writers); sieve[key%uint64(len(sieve))] && used[key] {
+			wrote = wrote.With(Party(w % writers))
 		}
 	}
-	untrusted := uint32(writers.With(caller) &^ (1 << Trusted))
+	written = wrote != 0 && !wrote.has(Steps)
+	untrusted := uint32(wrote.With(caller) &^ (1<<Trusted | 1<<Steps))
 	if untrusted == 0 {
-		return Trusted, true, writers != 0
+		return Trusted, true, written
 	}
-	return Party(bits.TrailingZeros32(untrusted)), bits.OnesCount32(untrusted) == 1, writers != 0
+	return Party(bits.TrailingZeros32(untrusted)), bits.OnesCount32(untrusted) == 1, written
 }
