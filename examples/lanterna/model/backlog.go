@@ -2,32 +2,52 @@ package model
 
 import "slices"
 
-// A backlog is what an account remembered of its events at a time. The zero value is none.
+const mostKnown = 2048
+
+// A backlog says which of the events that are dated up to opened may have run. The zero value is none.
 type backlog struct {
-	since int64
-	known []Event // none is marked as undated
-	spans spans
+	opened int64
+	full   int64   // when known first had no room for one, or 0
+	known  []Event // none is marked as undated
+	spans  spans
 }
 
 func (b backlog) equal(c backlog) bool {
-	return b.since == c.since && slices.Equal(b.known, c.known) && slices.Equal(b.spans, c.spans)
+	return b.opened == c.opened && b.full == c.full && slices.Equal(b.known, c.known) && slices.Equal(b.spans, c.spans)
 }
 
-// ofBacklog reports whether a copy of an event would have found its receipt, however old its date.
+// covers reports whether there is a backlog, and it reaches up to a date.
+func (b backlog) covers(date int64) bool { return b.opened != 0 && date <= b.opened }
+
+// ofBacklog reports whether an event has not run, or else a copy would have found its receipt, however old its date.
 func (m *memory) ofBacklog(args *CreditControlArgs, now int64) bool {
 	b := m.backlog
-	return b.since != 0 && now < b.since+min(int64(args.Kept), leastKept) && !b.spans.have(args.Made) && !m.foreign.have(args.Made) &&
+	complete := b.full == 0 || now < b.full+min(int64(args.Kept), leastKept)
+	return b.covers(args.Made) && complete && !b.spans.have(args.Made) && !m.foreign.have(args.Made) &&
 		!slices.Contains(b.known, Event{Session: args.Session, Number: args.Number, At: args.Made})
 }
 
-// renewBacklog is the end of step 3 of an event.
-func (m *memory) renewBacklog(made, now int64) {
-	if m.backlog.since+leastKept <= now {
-		m.backlog = backlog{}
+// updateBacklog is the end of step 3 of an event.
+func (m *memory) updateBacklog(e Event, now int64) {
+	b := &m.backlog
+	if b.opened+day <= now || b.full > 0 && b.full+leastKept <= now {
+		*b = backlog{}
 	}
-	if m.backlog.since != 0 || made <= 0 || made+leastKept > now || m.pastEvents.spans.have(made) {
-		return
+	late := !e.Undated && e.At+leastKept <= now
+	if late && !m.pastEvents.spans.have(e.At) && !b.covers(e.At) {
+		*b = backlog{opened: now, known: m.knownEvents(), spans: m.pastEvents.spans}
 	}
+	e.Undated = false
+	switch {
+	case !b.covers(e.At):
+	case len(b.known) < mostKnown:
+		b.known = slices.Concat(b.known, []Event{e})
+	case b.full == 0:
+		b.full = now
+	}
+}
+
+func (m *memory) knownEvents() []Event {
 	known := slices.Clone(m.events)
 	for _, t := range m.pastEvents.traces {
 		known = append(known, t.Event)
@@ -35,5 +55,5 @@ func (m *memory) renewBacklog(made, now int64) {
 	for i := range known {
 		known[i].Undated = false
 	}
-	m.backlog = backlog{now, known, m.pastEvents.spans}
+	return known
 }

@@ -70,7 +70,9 @@ func TestTheRestOfAKilobyteOutlastsItsGrantAndItsSession(t *testing.T) {
 
 func TestTheDearestRequestFillsOverrun(t *testing.T) {
 	s := newStory(t)
-	s.do(&TopupArgs{"a", 1e6}, abroad(cc("initial", 1, 0, slices.Repeat([]ServiceUse{texts(1e9, 0)}, 204)...)))
+	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0))
+	s.now += 1e8
+	s.do(abroad(cc("update", 1, 1, slices.Repeat([]ServiceUse{texts(1e9, 0)}, 204)...)))
 	a := s.account("a")
 	s.same([]int64{a.Balance, a.Overrun, a.SMSUsed}, []int64{0, 1e15, 204e9})
 }
@@ -98,10 +100,49 @@ func TestAReportIsRecountedInTheUnitOfItsGrant(t *testing.T) {
 	s.same(len(s.account("a").Reservations), 1)
 }
 
-func TestASumMayNotHideAServicesGrant(t *testing.T) {
+func TestAVagueReportDrawsOnTheGrantsThatItMayMean(t *testing.T) {
+	for _, vague := range []ServiceUse{{Group: 1}, {Group: 1, Part: 1}, {Group: 1, Part: 1 << 33}, {}, {Part: 1<<32 + 7}} {
+		s := newStory(t)
+		vague.Service, vague.Used = "sms", 1
+		s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0, one(7, 0, 2)))
+		s.ok(abroad(cc("update", 1, 1, vague)), granted(40_000, 960_000, Grant{}))
+		left := cover(1, 0, 1)
+		left.Part, left.Shared = 1<<32+7, true
+		s.same(s.account("a").Reservations, []Reservation{left})
+	}
+	for _, other := range []ServiceUse{{Group: 2}, {Group: 1, Part: 1<<32 + 8}, {Part: 1<<32 + 8}} {
+		s := newStory(t)
+		other.Service, other.Used = "sms", 1
+		s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0, one(7, 0, 2)))
+		s.ok(abroad(cc("update", 1, 1, other)), granted(250_000, 750_000, Grant{}))
+	}
+}
+
+func TestAPoolSpendsBundlesFirstAndMakesUpForAWrongGuess(t *testing.T) {
 	s := newStory(t)
-	sum := ServiceUse{Group: 1, Service: "sms", Used: 1, Part: 1}
-	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0, one(7, 0, 1)), cc("initial", 2, 0, texts(0, 1)))
-	s.declines(cc("update", 1, 1, sum), "bad_services")
-	s.ok(abroad(cc("update", 2, 1, sum)), granted(40_000, 960_000, Grant{}))
+	s.do(&TopupArgs{"a", 5e6}, cc("initial", 1, 0, one(7, 0, 2)), &BuyArgs{"a", "text-month"}, cc("update", 1, 1, one(8, 0, 2)))
+	s.ok(abroad(cc("update", 1, 2, texts(2, 0))), granted(0, 1e6, Grant{}))
+
+	s = newStory(t)
+	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0, one(7, 0, 2), one(8, 0, 2)), cc("update", 1, 1, texts(1, 0)))
+	s.ok(abroad(cc("update", 1, 2, one(7, 2, 0))), granted(80_000, 880_000, Grant{}))
+}
+
+func TestAVagueReportIsRecountedInTheUnitOfAGrantThatItMayMean(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0, one(7, 0, 2)))
+	report := ServiceUse{Service: "data", Part: 1<<32 + 7, Others: []OtherUse{{"voice", 9}, {"sms", 1}}}
+	s.ok(abroad(cc("update", 1, 1, report)), granted(40_000, 960_000, Grant{Recounted: true}))
+}
+
+func TestAReportOfMoreThanThereWasTimeForIsNotCharged(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 1e12}, dated(noon-40, cc("initial", 1, 0, texts(0, 5))))
+	s.now += 60
+	s.ok(cc("update", 1, 1, texts(10_006, 1), octets(1, 0)), granted(10, 1e12-10, Grant{Refusal: "bad_units"}, Grant{}))
+	s.ok(cc("update", 1, 2, texts(10_005, 0)), granted(400_200_000, 1e12-400_200_010, Grant{}))
+	s.declines(cc("initial", 2, 0, texts(873_001, 0)), "bad_units")
+	s.do(cc("initial", 2, 0, texts(873_000, 0)), &UsageArgs{"a", 1, "voice", 0, 5, ""})
+	s.expect(&UsageArgs{"a", 1, "voice", 87_306, 0, ""}, declined("bad_units", &UsageReply{Balance: s.account("a").Balance}))
+	s.do(&UsageArgs{"a", 1, "voice", 87_305, 0, ""})
 }

@@ -188,8 +188,8 @@ func TestLimits(t *testing.T) {
 	s.do(&TopupArgs{"b", 1})
 	s.expect(&TopupArgs{"a", 1}, declined("limit_reached", &TopupReply{0, 1e15}))
 	s.expect(&TransferArgs{"b", "a", 1}, declined("limit_reached", &TransferReply{0, 1}))
-	for range 50 {
-		s.do(&UsageArgs{"a", 0, "sms", maxUnits, maxUnits, "world"})
+	for range 6400 {
+		s.do(&UsageArgs{"a", 0, "data", maxUnits, maxUnits, "world"}, &UsageArgs{"a", 0, "sms", 873_000, maxUnits, "world"})
 	}
 	s.same(s.account("a").Overrun, int64(1e15))
 	s.expect(&RefundArgs{"a", 1}, declined("limit_reached", &RefundReply{}))

@@ -34,20 +34,31 @@ func TestAnOldSIMMayOnlyReport(t *testing.T) {
 	}
 }
 
-func TestAnAccountTakesItsIMSIBack(t *testing.T) {
+func TestTheIMSIOfAnAccountFromBeforeV6GoesToNoOther(t *testing.T) {
 	s := newStory(t, "v3", "v5")
 	s.do(&ProvisionArgs{First: 1, Count: 1})
 	s.activate("v6")
 	owner := s.account("1")
-	s.do(&SwapSIMArgs{"a", owner.IMSI}, &SwapSIMArgs{"1", owner.IMSI})
-	s.same(s.account("a").IMSI, "")
-	s.ok(&LookupArgs{owner.IMSI}, &LookupReply{"1", owner.Balance})
 	s.expect(&SwapSIMArgs{"a", owner.IMSI}, declined("imsi_taken", &SwapSIMReply{}))
+	s.do(&SwapSIMArgs{"b", owner.IMSI[:14]}, &SwapSIMArgs{"1", owner.IMSI})
+	s.ok(&LookupArgs{owner.IMSI}, &LookupReply{"1", owner.Balance})
+}
 
-	s = newStory(t, "v3", "v6") // provision does not
-	s.do(&SwapSIMArgs{"a", owner.IMSI}, &ProvisionArgs{First: 1, Count: 1})
-	s.same(s.account("1").IMSI, owner.IMSI)
-	s.ok(&LookupArgs{owner.IMSI}, &LookupReply{"a", 0})
+func TestAnAccountTakesItsIMSIBack(t *testing.T) {
+	const twinSeed = 0x24ca704e8bed1e8e // whose mix is 3, so that its account 2 is seed 0's account 1
+	s := newStory(t, "v3", "v6")
+	s.do(&ProvisionArgs{First: 1, Count: 1})
+	owner := s.account("1")
+	s.do(&SwapSIMArgs{"1", "001001"})
+	s.wait(hour)
+	s.do(&SwapSIMArgs{"a", owner.IMSI}, &ProvisionArgs{First: 2, Count: 1, Seed: twinSeed})
+	s.same(s.account("2").IMSI, owner.IMSI)
+	s.ok(&LookupArgs{owner.IMSI}, &LookupReply{"a", 0}) // provision does not
+
+	s.do(&SwapSIMArgs{"2", owner.IMSI})
+	s.same(s.account("a").IMSI, "")
+	s.ok(&LookupArgs{owner.IMSI}, &LookupReply{"2", owner.Balance})
+	s.expect(&SwapSIMArgs{"a", owner.IMSI}, declined("imsi_taken", &SwapSIMReply{}))
 }
 
 func TestV5KeepsGoingWhatV6Began(t *testing.T) {
