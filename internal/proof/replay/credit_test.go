@@ -288,8 +288,7 @@ func (r *recorder) cross(number uint64) {
 
 // drain finds to the millionth what an account has available, by trying to send away a little more and then a little less.
 func (r *recorder) drain(account string) {
-	answer, _ := r.callOnce(&model.AccountArgs{Account: account})
-	a := answer.Reply.(*model.AccountReply)
+	a := r.account(account)
 	about := a.Balance
 	for _, reservation := range a.Reservations {
 		about -= reservation.Held
@@ -442,6 +441,9 @@ func (r *recorder) noticeGrants(reply *model.CreditControlReply) {
 	for _, g := range reply.Grants {
 		if g.Final {
 			r.seen["a final grant"]++
+		}
+		if g.Recounted {
+			r.seen["a recounted report"]++
 		}
 		if g.Refusal != "" {
 			r.seen["a grant refused with "+g.Refusal]++

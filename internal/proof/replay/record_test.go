@@ -24,6 +24,7 @@ type plan struct {
 	sweep    pace
 	credit   bool // whether most calls are credit-control requests
 	forgets  bool // whether they are all about events and sessions that their accounts forget
+	vague    bool // whether they are all vague, impossible or late reports
 	raise    bool // whether the format level goes from the first to the highest, in the middle of a migration
 }
 
@@ -109,6 +110,9 @@ func record(t testing.TB, p plan) *history {
 	}
 	if p.forgets {
 		trade = r.tradeForgotten
+	}
+	if p.vague {
+		trade = r.tradeVague
 	}
 	trade()
 	for _, label := range p.versions {
@@ -212,6 +216,7 @@ func (r *recorder) notice(a *model.AccountReply) {
 		"256 sessions":         len(a.Sessions) >= 256,
 		"a skipped number":     slices.ContainsFunc(a.Sessions, func(s model.Session) bool { return s.Missing != 0 }),
 		"an ended reservation": slices.ContainsFunc(a.Reservations, func(r model.Reservation) bool { return r.Ended }),
+		"a shared reservation": slices.ContainsFunc(a.Reservations, func(r model.Reservation) bool { return r.Shared }),
 		"16 events":            len(a.Events) == 16,
 		"spare octets":         slices.ContainsFunc(a.Reservations, func(r model.Reservation) bool { return r.Spare > 0 }),
 	} {
