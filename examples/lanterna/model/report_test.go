@@ -122,6 +122,7 @@ func TestAPoolSpendsBundlesFirstAndMakesUpForAWrongGuess(t *testing.T) {
 	s := newStory(t)
 	s.do(&TopupArgs{"a", 5e6}, cc("initial", 1, 0, one(7, 0, 2)), &BuyArgs{"a", "text-month"}, cc("update", 1, 1, one(8, 0, 2)))
 	s.ok(abroad(cc("update", 1, 2, texts(2, 0))), granted(0, 1e6, Grant{}))
+	s.ok(abroad(cc("update", 1, 3, one(8, 2, 0))), granted(80_000, 920_000, Grant{})) // its own has gone, so it has no source
 
 	s = newStory(t)
 	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0, one(7, 0, 2), one(8, 0, 2)), cc("update", 1, 1, texts(1, 0)))
