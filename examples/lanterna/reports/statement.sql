@@ -4,8 +4,13 @@
 --     sqlite3 -cmd "CREATE TABLE subscriber AS SELECT '447700900001' AS account" < statement.sql
 --
 -- Money from before the feed, or from provision, is the line "opening". It follows from the first balance that the feed shows.
+-- A transfer does not show its receiver's. If the feed shows none, the opening and the running balance are empty. To fill them in, read one with
+-- `rulebook call balance --json`, take the feed up to its index at least, and add:
+--
+--     -cmd "CREATE TABLE known AS SELECT INDEX AS at, BALANCE AS balance"
 .bail on
 CREATE TABLE writes (line TEXT);
+CREATE TABLE IF NOT EXISTS known (at, balance);
 .mode ascii
 .separator "\t" "\n"
 .import writes.jsonl writes
@@ -34,13 +39,17 @@ WITH calls AS (
   SELECT line ->> 'index', 1e9, line ->> 'time', line ->> 'method', reply ->> 'sent', NULL
   FROM calls, subscriber
   WHERE line ->> '$.args.to' = account
+  UNION ALL
+  SELECT at, 2e9, NULL, 'balance', 0, balance
+  FROM known
 ), opening AS (
-  SELECT NULL, NULL, NULL, 'opening', balance - sum(amount) OVER (ORDER BY "index", place), NULL
+  SELECT NULL, NULL, NULL, 'opening', balance - sum(amount) OVER (ORDER BY "index", place), balance
   FROM moves
   ORDER BY balance IS NULL, "index", place
   LIMIT 1
 )
-SELECT "index", time, method, amount, sum(amount) OVER (ORDER BY "index", place) AS running
+SELECT "index", time, method, amount,
+       iif((SELECT balance FROM opening) IS NULL, NULL, sum(amount) OVER (ORDER BY "index", place)) AS running
 FROM (SELECT * FROM moves UNION ALL SELECT * FROM opening)
-WHERE amount != 0
+WHERE amount IS NOT 0
 ORDER BY "index", place;
