@@ -88,7 +88,10 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [v5 keeps v6's duties](v5-keeps-v6s-duties.md): why a rollback leaves plans, expiry and SIMs going.
 - [One quota for each name](one-quota-for-each-name.md): refusing overlaps, in place of guessing what a report meant.
 - [What an account remembers](what-an-account-remembers.md): requests are known by age, whoever sent them.
-- [Lanterna beside earlier releases](lanterna-beside-earlier-releases.md): what stored modules keep it from mending.
+- [A clean record for Lanterna](a-clean-record-for-lanterna.md): a real layout in place of disguised fields, and what older clusters pay for it.
+- [Reports that cannot be taken at their word](reports-that-cannot-be-taken-at-their-word.md): those that lack their grant's name, and those of more than time allows.
+- [What no account can know](what-no-account-can-know.md): the pairs of pasts that no program could tell apart.
+- [Lanterna beside earlier releases](lanterna-beside-earlier-releases.md): what stored modules kept release 1.4.0 from mending.
 - [What a new project carries](new-projects.md): the real machine, as its test kit.
 
 **Disk and network**

@@ -1,6 +1,7 @@
 # What Lanterna cannot mend beside its earlier releases
 
 Stored modules and old gateways cannot change. These are the faults that remain for that reason, with what we weighed or tried.
+That was release 1.4.0. [A new layout](a-clean-record-for-lanterna.md) and [a block of IMSIs](bugs/swap-sim-gives-away-an-old-imsi.md) have since ended all four.
 
 ## A copy under an unrelated name, just after the upgrade
 

@@ -588,6 +588,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The rest of an old gateway's grant stayed reserved, and a bundle was billed in money](stale-grant-bills-a-bundle-in-money.md)
 - [On one busy core, a replica took several times as long to start as it had to](start-compiles-at-a-low-priority.md)
 - [A statement showed an event under its SIM's last holder](statement-bills-a-sims-last-holder.md)
+- [A statement's running balance began at zero](statement-lacks-its-opening.md)
 - [The statement left out renewals, jobs and charges by IMSI](statement-leaves-out-renewals-and-imsi-charges.md)
 - [The status advised `resolve` for a moment before it could be used](status-advises-resolve-too-soon.md)
 - [`status` called the only voter between two sites spare](status-calls-the-only-bridge-spare.md)
@@ -608,6 +609,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A stranger with no credentials kept voters at different sites from connecting](strangers-keep-voters-apart.md)
 - [A change of voters that lost its new majority was blamed on restarts](stuck-change-of-voters-is-blamed-on-restarts.md)
 - [A stuck key with over 64 KiB of old rows could not be replaced](stuck-key-with-many-old-rows-cannot-be-replaced.md)
+- [`swap_sim` gave away an IMSI from before v6](swap-sim-gives-away-an-old-imsi.md)
 - [`swap_sim` gave away another subscriber's IMSI](swap-sim-takes-another-subscribers-imsi.md)
 - [A swapped SIM still spent if its number was sent too](swapped-sim-still-spends-if-the-number-is-sent-too.md)
 - [A sweep that short disks paused stayed paused once there was room](sweep-awaits-room-after-a-quota-returns.md)

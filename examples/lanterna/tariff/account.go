@@ -29,11 +29,6 @@ func divide(x, y int64) int64 { return int64(uint64(x) / uint64(y)) }
 
 func (a *account) balance() int64 { return a.down(a.Balance) }
 
-// turnover rises whenever the account is used.
-func (a *account) turnover() int64 {
-	return a.down(a.Credited+a.Received+a.Refunded+a.Spent+a.Sent+a.Overrun) + a.VoiceUsed + a.SMSUsed + a.DataUsed + int64(a.Dated)
-}
-
 // available is the money that no reservation holds.
 func (a *account) available() int64 {
 	return a.availableBeside(a.reserved().held)
@@ -139,12 +134,12 @@ func entry(bundles *[]Bundle, offer uint8) *Bundle {
 
 // tidy removes what has expired, and rolls over what was left of it where the layout allows.
 func (a *account) tidy() {
-	var spare int64
 	for len(a.Reservations) > 0 && a.Reservations[0].Expires <= a.now {
-		spare += max(a.Reservations[0].Spare, 0)
+		if spare := a.Reservations[0].Spare; spare > 0 {
+			a.Past[0].Spare += spare // Only credit control leaves any.
+		}
 		a.Reservations = a.Reservations[1:]
 	}
-	a.addSpare(spare)
 	if anyExpired(a.Bundles, a.now) {
 		a.expire(&a.Bundles, a.rollover)
 	}

@@ -1,6 +1,7 @@
 package tariff_test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -8,9 +9,14 @@ import (
 	"example.com/rulebook/examples/lanterna/tariff"
 )
 
-// afterALongBacklog runs an event before an outage, one in the middle of it, and then 400 that were stored. It returns those, and one of another node's.
 func afterALongBacklog(t *testing.T) (n *network, ran []tariff.CreditRequest, second tariff.CreditRequest) {
 	n = newNetwork(t)
+	ran, second = n.runALongBacklog()
+	return n, ran, second
+}
+
+// runALongBacklog runs an event before an outage, one in the middle of it, and then 400 that were stored. It returns those, and one of another node's.
+func (n *network) runALongBacklog() (ran []tariff.CreditRequest, second tariff.CreditRequest) {
 	second = n.request("event", 999, 0, oneText)
 	second.Made++
 	for session := range uint64(402) {
@@ -24,13 +30,48 @@ func afterALongBacklog(t *testing.T) (n *network, ran []tariff.CreditRequest, se
 			n.send(r).OK(nil)
 		}
 	}
-	return n, ran, second
+	return ran, second
 }
 
-func TestASecondBacklogIsChargedAfterALongOneOfTheSameTime(t *testing.T) {
-	n, _, second := afterALongBacklog(t)
+func TestASecondBacklogIsChargedForADayAfterTheFirst(t *testing.T) {
+	for _, wait := range []time.Duration{299 * time.Second, 10 * time.Minute, day - time.Second} {
+		n, _, second := afterALongBacklog(t)
+		n.wait(wait)
+		n.send(n.request("event", 5000, 0, oneText)).OK(nil)
+		n.send(second).OK(nil)
+	}
+}
+
+// Here the account has forgotten some of the first backlog, as any bounded memory must at some length.
+func TestAfterABacklogOfOver2048OthersHaveFiveMinutes(t *testing.T) {
+	n := newNetwork(t)
+	var stored []tariff.CreditRequest
+	for session := range uint64(2400) {
+		stored = append(stored, n.request("event", session, 0, octets(0, 1)))
+	}
+	n.wait(5 * time.Minute)
+	for _, r := range stored[2:] {
+		n.send(r).OK(nil)
+	}
 	n.wait(299 * time.Second)
+	n.send(stored[0]).OK(nil)
+	n.wait(time.Second)
+	for _, r := range stored[1:] {
+		n.send(r).Declined("too_late")
+	}
+}
+
+func TestABacklogThatRelease140BeganGoesOn(t *testing.T) {
+	n := networkUnder(t, filepath.Join(release140(t), "v1"))
+	ran, second := n.runALongBacklog()
+	convert(n.Book, "v1")
+	n.send(ran[0]).Declined("too_late")
+	n.send(ran[100]).Declined("too_late")
 	n.send(second).OK(nil)
+	n.wait(5 * time.Minute)
+	for _, r := range ran {
+		n.send(r).Declined("too_late")
+	}
 }
 
 func TestNoCopyIsChargedAsPartOfABacklog(t *testing.T) {

@@ -8,9 +8,6 @@ type Business struct{ tariff Tariff }
 // Bad is like [Tariff.Bad].
 func (b Business) Bad() Business { return Business{b.tariff.Bad()} }
 
-// From110 is like [Tariff.From110].
-func (b Business) From110() Business { return Business{b.tariff.From110()} }
-
 // A Notice is the value of every event. Its money is in millionths.
 type Notice struct {
 	Offer           string
@@ -38,9 +35,8 @@ type office struct {
 	plans    sdk.Table[plan]
 	sims     sdk.Table[sim]
 	holders  sdk.Table[holder]
-	seen     sdk.Table[seen]
 
-	notices sdk.Table[noticed] // which only release 1.3.0 wrote
+	register sdk.Table[registration] // only where an earlier release has run
 
 	renewal, dormancy, forgetting                 sdk.Timer
 	renewed, missed, lowBalance, expired, donated sdk.Event[Notice]
@@ -52,9 +48,8 @@ func newOffice(t *Tariff) *office {
 		accounts:   sdk.Records[layout3](),
 		plans:      sdk.NewTable[plan]("plan", 1),
 		sims:       sdk.NewTable[sim]("sim", 1),
-		seen:       sdk.NewTable[seen]("seen", 1),
 		holders:    sdk.NewTable[holder]("holder", 1),
-		notices:    sdk.NewTable[noticed]("notice", 1),
+		register:   sdk.NewTable[registration]("registration", 1),
 		renewed:    sdk.NewEvent[Notice]("renewed"),
 		missed:     sdk.NewEvent[Notice]("renewal_missed"),
 		lowBalance: sdk.NewEvent[Notice]("low_balance"),
@@ -72,7 +67,7 @@ func newOffice(t *Tariff) *office {
 func (o *office) duties() []sdk.Part {
 	return []sdk.Part{
 		o.renewal.Runs(o.renew), o.dormancy.Runs(o.expire), o.forgetting.Runs(o.forgetSIM),
-		o.holders, o.seen, o.notices, o.renewed, o.missed, o.lowBalance, o.expired,
+		o.holders, o.renewed, o.missed, o.lowBalance, o.expired,
 	}
 }
 
@@ -88,7 +83,6 @@ func (b Business) Register() {
 	o := newOffice(&b.tariff)
 	o.startsExpiry = true
 	rules := rulesOf(o.book, o.creditControl, o.provision, o.statement)
-	rules.Convert = sdk.From(toLayout3)
 	rules.Methods = append(rules.Methods,
 		sdk.Write("subscribe", "Has an account buy an offer at a time, and every 30 days after it. No offer ends the plan.", o.subscribe),
 		sdk.Write("enrol", "Subscribes up to 32 consecutive accounts.", o.enrol),
@@ -99,6 +93,20 @@ func (b Business) Register() {
 		sdk.Job(o.accounts, "goodwill", "Credits every account whose postcode starts so.", o.goodwill),
 		sdk.Job(o.accounts, "notice", "Gives accounts with no top-up for so many days so many seconds to be used, or lose their credit.", o.giveNotice),
 	)
+	if o.raised > 0 {
+		rules.Parts = append(rules.Parts, o.register)
+		rules.Methods = append(rules.Methods, sdk.Write("sims_registered", "Records that each account's own SIM is registered.", o.noteRegistered))
+	}
+	o.registerRules(rules)
+}
+
+// registerRules adds the conversion to rules of layout 3.
+func (o *office) registerRules(rules sdk.Rules[layout3]) {
+	if o.from140 == nil {
+		rules.Convert = sdk.From(toLayout3)
+	} else {
+		rules.Parts = append(rules.Parts, o.layout3From140()...)
+	}
 	sdk.Register(rules)
 }
 

@@ -111,6 +111,24 @@ func busyPools(t *testing.T, version string) *sdktest.Book {
 	return book
 }
 
+// Before v6, and for an account that v6 has not seen used, rules learn that a record exists only by reading all of it.
+func TestARangeOfEightFitsInACommandHoweverBusyItsAccountsAre(t *testing.T) {
+	book := sdktest.Start(t, "../v5")
+	book.Call("provision", `{"first": 1, "count": 8, "pooled_every": 1}`).OK(nil)
+	accounts := []string{"1", "2", "3", "4", "5", "6", "7", "8"}
+	costliest.fill(book, accounts...)
+	for _, account := range accounts {
+		for session := range uint64(2048) {
+			late := wideRequest("event", 5000+session, 0, wideEntry(0, 0, 1))
+			late.Account, late.Made = account, uint32(book.Now().Unix()-300)
+			book.Call("credit_control", late).OK(nil)
+		}
+	}
+	book.Call("provision", `{"first": 1, "count": 8}`).OK(`{"opened": 0}`)
+	book.Upgrade("../v6")
+	book.Call("enrol", `{"first": 1, "count": 8, "offer": "data-month"}`).OK(`{"enrolled": 8}`)
+}
+
 func TestARangeOfBusyAccountsIsEnrolledAndLeftAlone(t *testing.T) {
 	book := busyPools(t, "v6")
 	book.Call("enrol", `{"first": 1, "count": 32, "offer": "data-month"}`).OK(`{"enrolled": 32}`)

@@ -113,13 +113,12 @@ func TestAnUndatedUpdateUnderAUsedNumberIsChargedOrRefused(t *testing.T) {
 
 // copiedAcrossTheUpgrade sends messages under earlier rules, and copies under these and another name. It returns how many were charged.
 func copiedAcrossTheUpgrade(t *testing.T, earlier string, messages uint64, wait time.Duration) int64 {
-	n := &network{Book: sdktest.Start(t, earlier), now: start}
-	n.Call("open", `{"account": "ada"}`).OK(nil)
-	n.Call("topup", `{"account": "ada", "amount": 5000000}`).OK(nil)
+	n := networkUnder(t, earlier)
+	n.Call("topup", `{"account": "ada", "amount": 50000000}`).OK(nil)
 	for session := range messages {
 		n.send(n.request("event", session, 0, oneText)).OK(nil)
 	}
-	n.Upgrade("../v1")
+	convert(n.Book, "v1")
 	n.Advance(wait)
 	for session := range messages {
 		n.CallAs("another", "credit_control", n.request("event", session, 0, oneText))
@@ -127,10 +126,12 @@ func copiedAcrossTheUpgrade(t *testing.T, earlier string, messages uint64, wait 
 	return ada(n.Book).SMSUsed
 }
 
-func TestACopyOfWhatRelease130RanIsKnownUnlessItIsYoungAndForgotten(t *testing.T) {
-	for messages, wait := range map[uint64]time.Duration{16: 0, 40: 5 * time.Minute} {
-		if used := copiedAcrossTheUpgrade(t, filepath.Join(release130(t), "v1"), messages, wait); used != int64(messages) {
-			t.Errorf("%d messages were charged as %d", messages, used)
+func TestACopyUnderAnUnrelatedNameIsNotChargedAgainJustAfterTheUpgrade(t *testing.T) {
+	for _, release := range []string{release130(t), release140(t)} {
+		for messages, wait := range map[uint64]time.Duration{16: 0, 17: 0, 40: 5 * time.Minute, 300: 0} {
+			if used := copiedAcrossTheUpgrade(t, filepath.Join(release, "v1"), messages, wait); used != int64(messages) {
+				t.Errorf("%d messages were charged as %d", messages, used)
+			}
 		}
 	}
 }

@@ -16,14 +16,17 @@ type PaidEvent struct {
 	Undated bool   // it had none
 }
 
-// refusalOf returns the trace of an event that the account could not pay for.
-func refusalOf(e PaidEvent) trace {
-	e.Session ^= refusedMark
-	return e
+// traceOfEvent names an event by its session, and by whether the account could pay for it. Its detail is its number.
+func traceOfEvent(e *PaidEvent, paid bool) trace {
+	t := trace{Name: e.Session, Detail: e.Number, At: e.At, Undated: e.Undated}
+	if !paid {
+		t.Name ^= unpaidMark
+	}
+	return t
 }
 
-// refusedMark is arbitrary.
-const refusedMark = 0xD1B54A32D192ED03
+// unpaidMark is arbitrary.
+const unpaidMark = 0xD1B54A32D192ED03
 
 // chargeEvent pays for all of an event. If the account cannot, it refuses each entry and remembers that, which a declined command could not.
 func (a *account) chargeEvent(r *CreditRequest, demands []demand, grants []Grant) (paid bool, _ error) {
@@ -34,19 +37,20 @@ func (a *account) chargeEvent(r *CreditRequest, demands []demand, grants []Grant
 	if err := a.checkEventIsNew(r); err != nil {
 		return false, err
 	}
-	a.openBacklog(r)
+	a.keepBacklog(r)
 	e := PaidEvent{r.Session, r.Number, a.dateOf(r), r.Made == 0}
 	if err := a.payForAll(demands, grants); err != nil {
 		refuse(demands, err)
-		a.traceEvent(refusalOf(e))
+		a.traceEvent(traceOfEvent(&e, false))
 		return false, nil
 	}
 	place := len(a.Events)
 	for place > 0 && a.Events[place-1].At > e.At {
 		place--
 	}
-	if a.Events = slices.Insert(a.Events, place, e); len(a.Events) > eventsShown {
-		a.traceEvent(a.Events[0])
+	a.Events = slices.Insert(a.Events, place, e)
+	if len(a.Events) > eventsShown {
+		a.traceEvent(traceOfEvent(&a.Events[0], true))
 		a.Events = a.Events[1:]
 	}
 	return true, nil
@@ -54,36 +58,49 @@ func (a *account) chargeEvent(r *CreditRequest, demands []demand, grants []Grant
 
 // checkEventIsNew returns why an event must not be charged, if it has run before or may have.
 func (a *account) checkEventIsNew(r *CreditRequest) error {
-	var err error
-	for _, traces := range [...][]trace{a.Events, a.Traces[:a.past.eventTraces]} {
-		for i := range traces {
-			t := &traces[i]
-			switch mark := t.Session ^ r.Session; {
-			case mark != 0 && mark != refusedMark, t.Number != r.Number:
-			case !t.Undated && int64(r.Made) >= int64(t.At)+leastKept: // the network has used its name again
-			case mark == refusedMark:
-				err = errInsufficientFunds
-			default:
-				return errTooLate
-			}
+	for i := range a.Events {
+		if e := &a.Events[i]; e.Session == r.Session && e.Number == r.Number && r.mayRepeat(e.At, e.Undated) {
+			return errTooLate
 		}
 	}
+	var unpaid error
+	p := a.past
+	traces := p.Events.Traces
+	for i := range traces {
+		t := &traces[i]
+		switch mark := t.Name ^ r.Session; {
+		case mark != 0 && mark != unpaidMark, t.Detail != r.Number, !r.mayRepeat(t.At, t.Undated):
+		case mark == unpaidMark:
+			unpaid = errInsufficientFunds
+		default:
+			return errTooLate
+		}
+	}
+	if unpaid != nil {
+		return unpaid
+	}
 	kept := r.Kept
-	if r.Made <= max(a.Inherited, a.Brief) {
+	if r.Made <= max(p.Inherited, p.Brief) {
 		kept = min(kept, leastKept)
 	}
-	if err == nil && (a.mayBeForgotten(r, a.past.events, kept) && !a.isOfBacklog(r) || a.mayHaveRunUndated(r, max(a.Inherited, a.Undated))) {
+	forgotten := a.mayBeForgotten(r, p.Events.Forgotten, kept) && !a.isOfBacklog(r)
+	if forgotten || a.mayHaveRunUndated(r, max(p.Inherited, p.Undated)) {
 		return errTooLate
 	}
-	return err
+	return nil
+}
+
+// mayRepeat reports whether an event may be a copy of one with the same name and this date. Much later, the network has used the name again.
+func (r *CreditRequest) mayRepeat(at uint32, undated bool) bool {
+	return undated || int64(r.Made) < int64(at)+leastKept
 }
 
 // noteLife keeps a longer life from being trusted for the events that ran with a shorter one.
 func (a *account) noteLife(kept uint32) {
-	if kept > a.Kept && len(a.Events) > 0 {
-		a.Brief = a.Events[len(a.Events)-1].At
+	if kept > a.past.Kept && len(a.Events) > 0 {
+		a.past.Brief = a.Events[len(a.Events)-1].At
 	}
-	a.Kept = kept
+	a.past.Kept = kept
 }
 
 // payForAll leaves the account as it was unless that can pay for every entry.

@@ -110,7 +110,9 @@ func TestTheGreatestExcessEmptiesTheAccountAndFillsItsOverrun(t *testing.T) {
 	for _, version := range []string{"v1", "v3"} {
 		n := &network{Book: withAda(t, version, 1_000_000), now: start}
 		texts := slices.Repeat([]tariff.ServiceUse{{Service: "sms", Used: 1e9}}, tariff.MaxServices)
-		n.send(inWorld(n.request("initial", 7, 0, texts...))).OK(nil)
+		n.send(n.request("initial", 7, 0)).OK(nil)
+		n.wait(4 * 365 * day) // in which a session could send so many
+		n.send(inWorld(n.request("update", 7, 1, texts...))).OK(nil)
 		if a := ada(n.Book); a.Balance != 0 || a.Spent != 1_000_000 || a.Overrun != 1e15 || a.SMSUsed != tariff.MaxServices*1e9 {
 			t.Errorf("under %s, the account is %+v", version, a)
 		}

@@ -28,7 +28,7 @@ type entries struct{ Names, Scope, Service, Used, Want int }
 
 // costliest is within a hundredth of the best that long searches found, on an account of either release.
 // Its entries draw on all the session's grants, and renew 32.
-var costliest = trial{Upgrade: 1, Bundles: 2, Split: 3, Entries: [2]entries{{Used: 1, Want: 1}, {Service: 2}}}
+var costliest = trial{Upgrade: 1, Bundles: 2, Layout: 2, Split: 3, Entries: [2]entries{{}, {Service: 2}}}
 
 func pick[T any](choice int, values ...T) T { return values[choice%len(values)] }
 
@@ -62,13 +62,24 @@ func TestNoRequestRunsOutOfFuel(t *testing.T) {
 	}
 }
 
-func TestTheCostliestRequestRunsUnderANewNameAndAfterARollback(t *testing.T) {
-	for _, rules := range []string{"../v7", filepath.Join(release130(t), "v6")} {
-		book := sdktest.Start(t, "../v6")
+// Each entry may mean any grant, and takes the rest of a kilobyte from one and its bought units from another.
+func TestARequestOfVagueReportsHasFuelToSpare(t *testing.T) {
+	for used := range 2 {
+		c := costliest
+		c.Bundles, c.Entries[0] = 0, entries{Scope: 4, Used: used}
+		if fuel := c.fuel(t); fuel > 950_000 {
+			t.Errorf("%+v took %d fuel", c, fuel)
+		}
+	}
+}
+
+func TestTheCostliestRequestRunsUnderANewNameAndAfterTheConversion(t *testing.T) {
+	for before, after := range map[string]string{"../v6": "../v7", filepath.Join(release140(t), "v6"): "../from140/v6"} {
+		book := sdktest.Start(t, before)
 		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
 		costliest.buyBundles(book)
 		costliest.fill(book)
-		book.Upgrade(rules)
+		book.Upgrade(after, sdktest.Force())
 		r := costliest.request()
 		r.Made++
 		t.Log("it took", book.CallAs("another", "credit_control", r).OK(nil).Fuel)
@@ -126,10 +137,14 @@ func wideRequest(kind string, session uint64, number uint32, entries ...tariff.S
 	}
 }
 
-// scoped makes an entry name one service, a group of its own, or a service or a list in that group.
+// scoped makes an entry name one service, a group of its own, a service or a list in that group, or nothing at all.
 func scoped(scope int, e tariff.ServiceUse) tariff.ServiceUse {
-	if scope%4 > 0 {
-		e.Group, e.Part = uint32(e.Part), pick(scope, 0, 0, e.Part, math.MaxUint64)
+	switch scope % 5 {
+	case 0:
+	case 4:
+		e.Group, e.Part = 0, 0
+	default:
+		e.Group, e.Part = uint32(e.Part), pick(scope%5, 0, 0, e.Part, math.MaxUint64)
 	}
 	return e
 }
@@ -145,16 +160,20 @@ func wideEntry(service int, used, want int64) tariff.ServiceUse {
 func (c trial) fuel(t *testing.T) (fuel int64) {
 	t.Run("", func(t *testing.T) { // which frees the book
 		versions := pick(c.Upgrade, [2]string{"v2", "v3"}, [2]string{"v4", "v5"}, [2]string{"v1", "v2"}, [2]string{"v3", "v4"})
-		folder := ".."
+		folder, next := "..", "../"+versions[1]
 		if c.widest() > 32 {
-			folder = release120(t)
+			folder, next = release120(t), "../from140/"+versions[0]
 		}
 		book := sdktest.Start(t, filepath.Join(folder, versions[0]))
 		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
 		c.buyBundles(book)
 		c.fill(book)
+		if c.widest() > 32 { // Release 1.4.0's rules come between, and give the account a past.
+			book.Upgrade(filepath.Join(release140(t), versions[0]), sdktest.Force())
+			book.Call("credit_control", wideRequest("update", 1, 999)).OK(nil)
+		}
 		book.Advance(pick(c.Wait, 0, 200*time.Second, 250*time.Second, 300*time.Second))
-		if err := book.Activate("../" + versions[1]); err != nil {
+		if err := book.Activate(next, sdktest.Force()); err != nil {
 			t.Fatal(err)
 		}
 		answer := book.Call("credit_control", c.request())
@@ -177,22 +196,30 @@ func (c trial) buyBundles(book *sdktest.Book) {
 	}
 }
 
-// fill gives the account all the sessions and events that it may have. Its sessions hold all the grants that they may, but session 0 may have fewer.
-func (c trial) fill(book *sdktest.Book) {
+// fill gives account 1, or each of these, all the sessions and events that it may have. Its sessions hold all the grants that they may, but session 0 may have fewer.
+func (c trial) fill(book *sdktest.Book, accounts ...string) {
+	if len(accounts) == 0 {
+		accounts = []string{"1"}
+	}
+	send := func(r tariff.CreditRequest) {
+		for _, r.Account = range accounts {
+			book.Call("credit_control", r).OK(nil)
+		}
+	}
 	for session := range uint64(128) {
-		book.Call("credit_control", wideRequest("initial", 2000+session, 0)).OK(nil)
+		send(wideRequest("initial", 2000+session, 0))
 	}
 	book.Advance(300 * time.Second)
 	for i := range uint64(260) {
-		book.Call("credit_control", wideRequest("initial", 259-i, 0)).OK(nil)
+		send(wideRequest("initial", 259-i, 0))
 		if i < 4 {
-			book.Call("credit_control", wideRequest("termination", 259-i, 65)).OK(nil)
+			send(wideRequest("termination", 259-i, 65))
 		}
 	}
 	each := c.widest()
 	sessions := 256 / each
 	if each > 32 {
-		book.Call("credit_control", undated(wideRequest("update", 100, 1))).OK(nil)
+		send(undated(wideRequest("update", 100, 1)))
 	}
 	for i := range 256 {
 		if i == 128 {
@@ -202,19 +229,23 @@ func (c trial) fill(book *sdktest.Book) {
 		session, service := uint64(place[0]), place[1]
 		entry := scoped(c.Scope%2, wideEntry(service, 0, 1e9))
 		if session > 0 || service < pick(c.Holds, each, each-1, 16, 1, 0) {
-			book.Call("credit_control", wideRequest("update", session, uint32(66+service), entry)).OK(nil)
+			send(wideRequest("update", session, uint32(66+service), entry))
 		}
 	}
-	book.Call("credit_control", wideRequest("update", 0, uint32(66+each), wideEntry(999, pick(c.Spare, int64(1), 0), 0))).OK(nil)
+	send(wideRequest("update", 0, uint32(66+each), wideEntry(999, pick(c.Spare, int64(1), 0), 0)))
 	for session := range uint64(16 + 256 + 8) {
 		event := wideRequest("event", 1000+session, 0, wideEntry(0, 0, 1))
 		event.Made -= uint32(session)
-		book.Call("credit_control", event).OK(nil)
+		send(event)
 	}
 	for id := range pick(c.Usages, uint64(64), 0) {
-		book.Call("usage", tariff.Report{Account: "1", ID: math.MaxUint64 - id, Service: "data", Want: 1e5}).OK(nil)
+		for _, account := range accounts {
+			book.Call("usage", tariff.Report{Account: account, ID: math.MaxUint64 - id, Service: "data", Want: 1e5}).OK(nil)
+		}
 	}
-	book.Call("usage", tariff.Report{Account: "1", Service: "sms", Used: pick(c.Empty, int64(0), 1e9)}).OK(nil)
+	for range pick(c.Empty, 0, 7) {
+		book.Call("usage", tariff.Report{Account: "1", Service: "sms", Zone: "world", Used: 800_000}).OK(nil)
+	}
 }
 
 // request is the newest of its session, or repeats the last, or was overtaken by all that got grants.

@@ -44,7 +44,7 @@ func (g *granting) grant(d *demand, given *Grant) (refusal error) {
 	}
 	switch {
 	case rivals != 0:
-		return g.restate(g.newest(rivals&own), d, given)
+		return g.restate((rivals & own).newest(), d, given)
 	case g.room <= 0:
 		return errTooManyReservations
 	case g.spent[d.service%services]:
@@ -58,13 +58,17 @@ func (g *granting) grant(d *demand, given *Grant) (refusal error) {
 	}
 	g.add(&g.Reservations[len(g.Reservations)-1])
 	g.room--
-	*given = Grant{Units: min(d.Want, units*d.size), Final: units == most}
+	given.Units, given.Final = min(d.Want, units*d.size), units == most
 	return nil
 }
 
 // restate tells an overtaken request of the grant that a later one got under the same name. Any other rival is refused.
-func (g *granting) restate(rival *Reservation, d *demand, given *Grant) (refusal error) {
-	if rival == nil || rival.Ended || rival.Number <= g.number {
+func (g *granting) restate(namesake set, d *demand, given *Grant) (refusal error) {
+	if namesake == 0 {
+		return errAmbiguousQuota
+	}
+	rival := g.at(namesake)
+	if rival.Ended || rival.Number <= g.number {
 		return errAmbiguousQuota
 	}
 	lasts := rival.Expires - g.now

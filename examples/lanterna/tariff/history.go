@@ -2,8 +2,9 @@
 //
 // This file is the tariff's history, and most changes are an entry in it. The arithmetic on one
 // account is in account.go and usage.go, and for credit control in credit.go and the files that it calls on: sessions.go, events.go,
-// past.go, memo.go, quota.go, report.go and grant.go. It knows nothing of how accounts are stored. methods.go offers it to clients,
+// past.go, backlog.go, quota.go, report.go and grant.go. It knows nothing of how accounts are stored. methods.go offers it to clients,
 // and layouts.go holds the stored forms and their conversions. What v6 adds is in business.go, activity.go, plans.go, sims.go and jobs.go.
+// Clusters that began on an earlier release need lineage.go and from140.go.
 //
 // All money is integers, and the limits on arguments and totals keep every product below 2^63.
 // Only provisioning touches the heap.
@@ -11,14 +12,15 @@ package tariff
 
 // A Tariff is one version of the rules.
 type Tariff struct {
-	label  string
-	layout uint32
-	raised uint32 // by how much the cluster's number for the layout is higher: see From110
-	rates  [services]rates
-	prices [len(offers)]int64 // of each offer, in millionths; 0: not sold
-	bonus  bool               // large top-ups earn extra
-	quotes bool               // clients may ask what something would cost
-	bad    bool               // see Bad
+	label   string
+	layout  uint32
+	raised  uint32 // by how much the cluster's number for the layout is higher: see lineage.go
+	rates   [services]rates
+	prices  [len(offers)]int64 // of each offer, in millionths; 0: not sold
+	bonus   bool               // large top-ups earn extra
+	quotes  bool               // clients may ask what something would cost
+	bad     bool               // see Bad
+	from140 *conversions       // nil unless it takes over from release 1.4.0's rules
 	// registerWithParts is set from v5 on. Earlier versions must not link it, or the host would give them whole entries in place of records.
 	registerWithParts func(*Tariff)
 }

@@ -47,6 +47,7 @@ type session struct {
 	id      uint64
 	arrived []bool // by number, for each request that was made
 	closed  bool
+	vague   bool // a report has come that had no grant of its name, and may have meant another
 	quotas  map[name]*quota
 }
 
@@ -89,6 +90,7 @@ type history struct {
 // A delivery is a message that the rules have just run.
 type delivery struct {
 	message
+	at            int64
 	reply         tariff.Credit
 	before, after tariff.Statement
 
@@ -302,7 +304,7 @@ func (h *history) deliverACopy() error {
 
 // deliver has the rules run one of the requests that are on their way.
 func (h *history) deliver(i int) error {
-	d := &delivery{message: h.flying[i], before: statement(h.Book, h.account)}
+	d := &delivery{message: h.flying[i], at: h.Now().Unix(), before: statement(h.Book, h.account)}
 	h.flying = slices.Delete(h.flying, i, i+1)
 	answer := h.Call("credit_control", d.CreditRequest)
 	if answer.Outcome != "ok" {
@@ -327,9 +329,25 @@ func (h *history) deliver(i int) error {
 	return nil
 }
 
+// isVague reports whether a group or a list reports usage while only its services have grants. The twin of the model checks those exactly.
+func (d *delivery) isVague(use tariff.ServiceUse) bool {
+	var services, whole bool
+	for _, r := range d.before.Reservations {
+		inForce := r.Expires > d.at && r.Number <= d.Number && (!r.Ended || d.Number <= r.EndedBy)
+		if r.ID == d.Session && r.Group == use.Group && inForce {
+			services, whole = services || r.Part != 0, whole || r.Part == 0
+		}
+	}
+	return use.Used > 0 && use.Part>>32 != 1 && services && !whole
+}
+
 func (h *history) noteUsage(d *delivery) {
 	for i, use := range d.Services {
 		h.used += use.Used
+		d.session.vague = d.session.vague || d.isVague(use)
+		if d.session.vague {
+			h.beyond += (use.Used + h.size() - 1) / h.size()
+		}
 		excess := use.Used
 		if q := d.sources[i]; q != nil && q.expires > h.Now().Unix() {
 			covered := min(use.Used, q.cover)

@@ -8,7 +8,7 @@ const shortestNotice = 2
 // A Goodwill is a credit for an area, as after an outage.
 type Goodwill struct {
 	Postcode string // or its first characters
-	Amount   int64
+	Amount   int64  `rulebook:"required"`
 }
 
 // A Warning says how long the accounts with no top-up for so many days may go on lying unused.
@@ -34,7 +34,7 @@ func (o *office) giveNotice(e sdk.Entry, w Warning) {
 		return
 	}
 	ends := a.now + min(max(int64(w.Seconds), shortestNotice), year)
-	if due := seconds(o.dormancy.Due(e)); due == 0 || ends < due || !o.isUnused(e, &a, due) {
-		o.expireAt(e, ends, a.seen())
+	if due := seconds(o.dormancy.Due(e)); due == 0 || ends < due {
+		o.dormancy.Set(e, nanoseconds(ends))
 	}
 }

@@ -2,9 +2,7 @@ package tariff
 
 import "example.com/rulebook/sdk"
 
-// layout1 is an account as it was stored at launch, with money in millionths. Fields after the
-// fifteenth take a byte more, so the lists come early and those that are mostly zero come last.
-// Fields that are unused stay, since a record type can change only with its layout.
+// layout1 is an account as it was stored at launch, with money in millionths. A record type can change only with its layout.
 type layout1 struct {
 	Balance      int64         // Credited + Received + Refunded - Spent - Sent
 	Bundles      []Bundle      // lowest offer first
@@ -18,14 +16,7 @@ type layout1 struct {
 	Sessions                     []Session   // least recently heard first
 	Dated                        uint32      // when the network made the newest request of credit control that has run
 	Events                       []PaidEvent // the latest, lowest At first
-	Kept                         uint32      // the life of the last event's receipt
-	Brief                        uint32      // no event whose receipt had a shorter life is later than this
-	Inherited                    uint32      // nor is any that ran under release 1.1.0, which remembered none
-	Earlier                      uint32      // when a session's request last came without the life of its receipt, and so perhaps without its date
-	Undated                      uint32      // no forgotten event that had no date ran later than this
-	Joined                       uint32      // unused
-	Traces                       []trace     `json:"unordered"` // of events that Events does not show, and then of sessions' requests, each in the order in which they came
-	Remainders                   []Session   // see memo.go
+	Past                         []past      // one, from the first request of credit control on, so that other accounts store none of its fields
 }
 
 // layout2 keeps all money in billionths, and adds what was left of expired bundles.
@@ -78,10 +69,9 @@ type Reservation struct {
 	Part    uint64
 	Number  uint32 // of the request that it was granted to
 	Ended   bool   // it is kept only for a report that may have been overtaken
-	Lent    int64  // unused
-	Margin  int64  // unused
 	Spare   int64  // the octets that it covers beside its kilobytes
 	EndedBy uint32 // the lowest number of a request that ended it
+	Shared  bool   // a report that lacked its name may have meant it
 }
 
 func (r *layout1) account() account { return account{layout1: r, micro: 1} }
@@ -124,7 +114,6 @@ func (a *account) refineMoney() {
 	a.Overrun *= 1000
 	for i := range a.Reservations {
 		a.Reservations[i].Held *= 1000
-		a.Reservations[i].Margin *= 1000
 	}
 }
 

@@ -8,13 +8,13 @@ type Lookup struct{ Account string }
 // A Payment puts money into an account.
 type Payment struct {
 	Account string
-	Amount  int64
+	Amount  int64 `rulebook:"required"`
 }
 
 // An Event is one use of a service.
 type Event struct {
 	Account, Service string
-	Units            int64
+	Units            int64 `rulebook:"required"`
 	Zone             string
 }
 
@@ -77,7 +77,7 @@ type Order struct{ Account, Offer string }
 // A Transfer moves money between accounts.
 type Transfer struct {
 	Account, To string
-	Amount      int64
+	Amount      int64 `rulebook:"required"`
 }
 
 // A Range is a run of accounts to make up from a seed.
@@ -123,7 +123,6 @@ type Statement struct {
 func (a *account) statement(layout uint32) Statement {
 	for i := range a.Reservations {
 		a.Reservations[i].Held = a.down(a.Reservations[i].Held)
-		a.Reservations[i].Margin = a.down(a.Reservations[i].Margin)
 	}
 	s := Statement{
 		Layout:  layout,

@@ -4,27 +4,24 @@ import "example.com/rulebook/sdk"
 
 // Register makes t the rules that this module runs. Call it from init.
 func (t Tariff) Register() {
+	var into1 sdk.Conversion[layout1]
+	into2 := sdk.From(toLayout2)
+	if t.from140 != nil {
+		into1, into2 = t.from140.layout1, t.from140.layout2
+	}
 	switch t.layout {
 	case 1:
-		register(&t, (*layout1).account, sdk.Conversion[layout1]{})
+		register(&t, (*layout1).account, into1)
 	case 2:
-		register(&t, (*layout2).account, sdk.From(toLayout2))
+		register(&t, (*layout2).account, into2)
 	case 3:
 		t.registerWithParts(&t)
 	}
 }
 
 func registerCaretaker(t *Tariff) {
-	rules := newOffice(t).caretaker()
-	rules.Convert = sdk.From(toLayout3)
-	sdk.Register(rules)
-}
-
-// From110 is t for a cluster that began on release 1.1.0's modules. Adding fields to their records took a new layout,
-// so such a cluster numbers each layout one higher for good.
-func (t Tariff) From110() Tariff {
-	t.raised = 1
-	return t
+	o := newOffice(t)
+	o.registerRules(o.caretaker())
 }
 
 // A book is a tariff over records of the layout R.

@@ -61,14 +61,12 @@ func TestServicesAndListsReportOnTheirGroupsGrant(t *testing.T) {
 }
 
 // The account has money for 300 s, and two services are granted 100 s each.
-func TestAGroupOrAListTakesNothingFromItsServicesGrants(t *testing.T) {
-	for _, part := range []uint64{0, 12, single(3)} {
-		book := withAda(t, "v1", 300*1500)
-		ask(book, "initial", 7, 0, inGroup(single(1), 0, 100), inGroup(single(2), 0, 100)).OK(nil)
-		before := ada(book).Reservations
-		ask(book, "update", 7, 1, inGroup(part, 100, 0)).OK(credit(100*1500, 200*1500, tariff.Grant{}))
-		same(t, "reservations", ada(book).Reservations, before...)
-	}
+func TestAThirdServiceTakesNothingFromTheOthersGrants(t *testing.T) {
+	book := withAda(t, "v1", 300*1500)
+	ask(book, "initial", 7, 0, inGroup(single(1), 0, 100), inGroup(single(2), 0, 100)).OK(nil)
+	before := ada(book).Reservations
+	ask(book, "update", 7, 1, inGroup(single(3), 100, 0)).OK(credit(100*1500, 200*1500, tariff.Grant{}))
+	same(t, "reservations", ada(book).Reservations, before...)
 }
 
 func TestAGrantThatAServiceUsedUpHoldsNothingMore(t *testing.T) {
@@ -78,15 +76,14 @@ func TestAGrantThatAServiceUsedUpHoldsNothingMore(t *testing.T) {
 }
 
 // The service has no rating group, and its identifier is 1.
-func TestAServiceTakesNothingFromTheRatingGroupOfItsNumber(t *testing.T) {
-	for _, used := range []int64{1, 60} {
-		n := withSeconds(t, 130)
-		n.send(n.request("initial", 7, 0, inGroup(0, 0, 60))).OK(nil)
-		r := n.request("update", 7, 1, tariff.ServiceUse{Part: single(1), Service: "voice", Used: used, Want: 600})
-		r.Former = []uint32{1}
-		if got := grantOf(n.send(r)); got != 70-used {
-			t.Errorf("with money for %d s, %d s were granted", 70-used, got)
-		}
+func TestAServiceHasAQuotaBesideTheRatingGroupOfItsNumber(t *testing.T) {
+	n := withSeconds(t, 130)
+	service := func(used, want int64) tariff.ServiceUse { return talking(0, single(1), used, want) }
+	n.send(n.request("initial", 7, 0, inGroup(0, 0, 60), service(0, 10))).OK(nil)
+	r := n.request("update", 7, 1, service(60, 600))
+	r.Former = []uint32{1}
+	if got := grantOf(n.send(r)); got != 10 {
+		t.Errorf("with money for 10 s, %d s were granted", got)
 	}
 }
 

@@ -24,6 +24,14 @@ func newNetwork(t *testing.T) *network {
 	return &network{Book: withAda(t, "v1", 5_000_000), now: start}
 }
 
+// networkUnder is newNetwork for the rules in any folder.
+func networkUnder(t *testing.T, rules string) *network {
+	n := &network{Book: sdktest.Start(t, rules), now: start}
+	n.Call("open", `{"account": "ada"}`).OK(nil)
+	n.Call("topup", `{"account": "ada", "amount": 5000000}`).OK(nil)
+	return n
+}
+
 // withSeconds returns a network whose account has money for so many seconds.
 func withSeconds(t *testing.T, seconds int64) *network {
 	return &network{Book: withAda(t, "v1", seconds*1500), now: start}

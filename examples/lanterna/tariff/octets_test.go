@@ -127,9 +127,9 @@ func TestSpareOctetsPassToTheAccount(t *testing.T) {
 
 // spareOctets returns those that an account has paid for and not used, wherever they are stored.
 func spareOctets(book *sdktest.Book, account string) (octets int64) {
-	var record struct{ Remainders, Reservations []struct{ Spare int64 } }
+	var record struct{ Past, Reservations []struct{ Spare int64 } }
 	book.Record(account).Decode(&record)
-	for _, holder := range slices.Concat(record.Remainders, record.Reservations) {
+	for _, holder := range slices.Concat(record.Past, record.Reservations) {
 		octets += holder.Spare
 	}
 	return octets

@@ -1,6 +1,10 @@
 package tariff
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/rulebook/sdk"
+)
 
 // How a request of credit control is told from a copy of one that has run.
 //
@@ -20,27 +24,58 @@ const (
 	clockLead = 120
 )
 
-// A trace has the form of a PaidEvent, which is the trace of one. See refusalOf and traceOf for the others.
-type trace = PaidEvent
-
-// A past is what an account knows of the requests that it has run, beside their traces.
+// A past is what an account knows of the requests that it has run, beside its Sessions and Events.
 type past struct {
-	eventTraces      int     // how many of the account's Traces, from the first on, are of events
-	events, requests dates   // of those whose traces have gone
-	caller           uint64  // the mark of the last one
-	foreign          dates   // of all that ran under other callers' names, whose receipts this one cannot find
-	backlog          backlog // see backlog.go
-	adopted          uint32  // no request that an earlier release ran, and so left no trace of, is later
+	Events, Requests memory // the events that the account's Events do not show, and the requests of sessions
+
+	Spare int64 // octets that those have paid for and not used, beside the grants' own
+
+	Caller  uint64 // the mark of the last one
+	Foreign dates  // of all that ran under other callers' names, whose receipts this one cannot find
+	Backlog backlog
+
+	Kept    uint32 // the life of the last event's receipt
+	Brief   uint32 // no event whose receipt had a shorter life is later than this
+	Undated uint32 // no forgotten event that had no date ran later than this
+	Earlier uint32 // when a session's request last came without the life of its receipt, and so perhaps without its date
+
+	Inherited uint32 // no event that ran under release 1.1.0, which remembered none, is later than this
+	Adopted   uint32 // nor is any request that ran before release 1.4.0, and so left no trace
+}
+
+// A memory holds the requests of one sort.
+type memory struct {
+	Traces    []trace // in the order in which they came
+	Forgotten dates   // of those whose traces have gone
+}
+
+// A trace is what stays of a request. See traceOfEvent and traceOfRequest.
+type trace struct {
+	Name    uint64 // what it is found by
+	Detail  uint32 // what a copy has too
+	At      uint32 // its date, or if it had none, when it ran
+	Undated bool
+}
+
+// recall points the account at its past, which it starts if there is none.
+func (a *account) recall() {
+	if len(a.Past) == 0 {
+		a.Past = append(sdk.Slice[past](1), past{
+			Events:   memory{Traces: sdk.Slice[trace](1)},
+			Requests: memory{Traces: sdk.Slice[trace](1)},
+		})
+	}
+	a.past = &a.Past[0]
 }
 
 // dates are some spans of time, earliest first and apart.
 type dates []span
 
-type span struct{ from, to uint32 }
+type span struct{ From, To uint32 }
 
 func (d dates) has(date uint32) bool {
 	for _, s := range d {
-		if s.from <= date && date <= s.to {
+		if s.From <= date && date <= s.To {
 			return true
 		}
 	}
@@ -51,22 +86,23 @@ func (d dates) has(date uint32) bool {
 // So the gap that an outage leaves stays open for the requests which the network stored meanwhile.
 func (d dates) with(date uint32, now int64) dates {
 	i := 0
-	for i < len(d) && d[i].to < date {
+	for i < len(d) && d[i].To < date {
 		i++
 	}
-	if i < len(d) && d[i].from <= date {
+	if i < len(d) && d[i].From <= date {
 		return d
 	}
-	if d = slices.Insert(d, i, span{date, date}); len(d) <= mostSpans {
+	d = slices.Insert(d, i, span{date, date})
+	if len(d) <= mostSpans {
 		return d
 	}
 	after := 1
-	for i := 2; i < len(d) && int64(d[1].from)+day > now; i++ {
-		if d[i].from-d[i-1].to < d[after].from-d[after-1].to {
+	for i := 2; i < len(d) && int64(d[1].From)+day > now; i++ {
+		if d[i].From-d[i-1].To < d[after].From-d[after-1].To {
 			after = i
 		}
 	}
-	d[after-1].to = d[after].to
+	d[after-1].To = d[after].To
 	return slices.Delete(d, after, after+1)
 }
 
@@ -79,34 +115,31 @@ func (a *account) dateOf(r *CreditRequest) uint32 {
 }
 
 func (a *account) traceEvent(t trace) {
-	p := a.past
-	p.eventTraces = a.addTrace(t, 0, p.eventTraces, eventsLast, func(gone *trace) {
-		p.events = p.events.with(gone.At, a.now)
-		if gone.Undated {
-			a.Undated = max(a.Undated, gone.At)
+	a.past.Undated = max(a.past.Undated, a.past.Events.add(t, eventsLast, a.now))
+}
+
+func (a *account) traceRequest(t trace) { a.past.Requests.add(t, requestsLast, a.now) }
+
+// add drops the first traces while they are too old or too many, and appends t. It returns when the last ran that it dropped with no date.
+func (m *memory) add(t trace, life, now int64) (undated uint32) {
+	for range min(mostDropped, len(m.Traces)) {
+		first := &m.Traces[0]
+		if len(m.Traces) < mostTraces && int64(first.At)+life > now {
+			break
 		}
-	})
-}
-
-func (a *account) traceRequest(t trace) {
-	p := a.past
-	a.addTrace(t, p.eventTraces, len(a.Traces), requestsLast, func(gone *trace) { p.requests = p.requests.with(gone.At, a.now) })
-}
-
-// addTrace puts one after the account's Traces[first:end], and drops the first of those while they are too old or too many. It returns their new end.
-func (a *account) addTrace(t trace, first, end int, life int64, drop func(*trace)) int {
-	stay := first
-	for stay < min(end, first+mostDropped) && (end-stay >= mostTraces || int64(a.Traces[stay].At)+life <= a.now) {
-		drop(&a.Traces[stay])
-		stay++
+		if first.Undated {
+			undated = max(undated, first.At)
+		}
+		m.Forgotten = m.Forgotten.with(first.At, now)
+		m.Traces = m.Traces[1:]
 	}
-	a.Traces = slices.Delete(slices.Insert(a.Traces, end, t), first, stay)
-	return end + 1 - (stay - first)
+	m.Traces = append(m.Traces, t)
+	return undated
 }
 
 // mayBeForgotten reports whether a request could be among those whose traces have gone, with no receipt that this caller would find.
 func (a *account) mayBeForgotten(r *CreditRequest, gone dates, kept uint32) bool {
-	return r.Made > 0 && gone.has(r.Made) && (int64(r.Made)+int64(kept) <= a.now || a.past.foreign.has(r.Made))
+	return r.Made > 0 && gone.has(r.Made) && (int64(r.Made)+int64(kept) <= a.now || a.past.Foreign.has(r.Made))
 }
 
 // mayHaveRunUndated reports whether a dated request could have run without its date, no later than last, and lost its receipt.
@@ -125,29 +158,33 @@ func (a *account) noteCaller(name string) {
 		}
 	}
 	p, mark := a.past, 1<<32|uint64(fnv1a(name))
-	if p.caller != 0 && p.caller != mark {
-		p.foreign = append(p.foreign[:0], span{0, uint32(a.now)})
-		if ahead := a.datesAhead(); ahead.to > 0 {
-			p.foreign = append(p.foreign, ahead)
+	if p.Caller != 0 && p.Caller != mark {
+		p.Foreign = append(sdk.Slice[span](2), span{0, uint32(a.now)})
+		if ahead := a.datesAhead(); ahead.To > 0 {
+			p.Foreign = append(p.Foreign, ahead)
 		}
 	}
-	p.caller = mark
+	p.Caller = mark
 }
 
 // datesAhead covers the dates, still to come, of the requests that have run. It ends at 0 if there are none.
 func (a *account) datesAhead() span {
 	now, from, to := uint32(a.now), ^uint32(0), uint32(0)
-	for _, traces := range [...][]trace{a.Events, a.Traces} {
+	for i := range a.Events {
+		if at := a.Events[i].At; at > now {
+			from, to = min(from, at), max(to, at)
+		}
+	}
+	for _, m := range [...]*memory{&a.past.Events, &a.past.Requests} {
+		traces := m.Traces
 		for i := range traces {
 			if at := traces[i].At; at > now {
 				from, to = min(from, at), max(to, at)
 			}
 		}
-	}
-	for _, gone := range [...]dates{a.past.events, a.past.requests} {
-		for _, s := range gone {
-			if s.to > now {
-				from, to = min(from, max(s.from, now+1)), max(to, s.to)
+		for _, s := range m.Forgotten {
+			if s.To > now {
+				from, to = min(from, max(s.From, now+1)), max(to, s.To)
 			}
 		}
 	}

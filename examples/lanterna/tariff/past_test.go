@@ -3,10 +3,12 @@ package tariff_test
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/sdk/sdktest"
 )
 
 // Accounts that run more requests than they can know by name.
@@ -76,22 +78,6 @@ func TestASuccessorIsNoOtherCaller(t *testing.T) {
 	}
 }
 
-func TestRollbacksPileUpNoTraces(t *testing.T) {
-	n := newNetwork(t)
-	for turn := range uint32(4) {
-		for number := range uint32(requestsKnown) {
-			n.send(n.request("initial", 7, 1000*turn+number)).OK(nil)
-		}
-		n.Upgrade(filepath.Join(release130(t), "v1"))
-		n.send(n.request("update", 7, 1000*turn+999)).OK(nil)
-		n.Upgrade("../v1")
-	}
-	var record struct{ Unordered []tariff.PaidEvent }
-	if n.Record("ada").Decode(&record); len(record.Unordered) > eventsKnown+requestsKnown {
-		t.Errorf("it has %d", len(record.Unordered))
-	}
-}
-
 // This is the limit of any bounded memory.
 func TestALateRequestDatedAmongForgottenOnesIsRefusedAndChargesNothing(t *testing.T) {
 	n := newNetwork(t)
@@ -140,15 +126,23 @@ func TestAnEventThatLackedCreditIsNeverChargedAndIsNoActivity(t *testing.T) {
 // Requests and their copies come in any order, from clocks that differ, while the name or the release changes. Receipts last as a gateway has them last.
 func TestNoDatedRequestIsChargedTwiceWhateverIsForgotten(t *testing.T) {
 	for seed := range uint64(6) {
-		random, n := rand.New(rand.NewPCG(seed, 2)), newNetwork(t)
+		random := rand.New(rand.NewPCG(seed, 2))
 		releases, callers := []string{"../v1"}, []string{"one", "two", "three"}
 		if seed%2 == 1 {
-			releases, callers = []string{"../v1", filepath.Join(release130(t), "v1"), "../v1", filepath.Join(release120(t), "v1")}, callers[:1]
+			old, older := filepath.Join(release140(t), "v1"), filepath.Join(pick(int(seed/2), release130(t), release120(t)), "v1")
+			releases, callers = []string{old, older, old, pick(int(seed/4), old, older)}, callers[:1]
 		}
+		if seed == 4 {
+			releases = slices.Repeat([]string{filepath.Join(release140(t), "v1")}, 4)
+		}
+		if len(releases) > 1 {
+			releases = append(releases, slices.Repeat([]string{"../from140/v1"}, 5)...)
+		}
+		n := networkUnder(t, releases[0])
 		var requests []tariff.CreditRequest
 		keptUntil, charged := map[[2]int]int64{}, map[int]bool{}
 		for turn := range 9 {
-			n.Upgrade(releases[turn%len(releases)])
+			n.Upgrade(releases[turn%len(releases)], sdktest.KeepOld())
 			for range []int{1200, 3, 500, 100}[(turn+int(seed/2)*2)%4] {
 				n.wait(time.Duration(random.IntN(10)/9) * time.Second)
 				if len(requests) == 0 || random.IntN(8) == 0 {

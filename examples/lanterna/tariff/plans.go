@@ -45,11 +45,7 @@ func (o *office) subscribe(tx tx, args Subscription) (Subscribed, error) {
 	if err != nil {
 		return Subscribed{}, err
 	}
-	unused := &a
-	if o.isInUse(tx, args.Account) {
-		unused = nil
-	}
-	o.give(tx.At(args.Account), p, renews, unused)
+	o.give(tx.At(args.Account), p, renews)
 	return Subscribed{renews}, nil
 }
 
@@ -63,17 +59,20 @@ func (o *office) enrol(tx tx, args Enrolment) (reply Enrolled, _ error) {
 	}
 	for n := range uint64(args.Count) {
 		name := strconv.FormatUint(args.First+n, 10)
-		var a account
-		if o.isInUse(tx, name) {
-			o.give(tx.At(name), p, renews, nil)
-		} else if _, err := o.find(tx.View, name, &a); err == nil {
-			o.give(tx.At(name), p, renews, &a)
-		} else {
-			continue
+		if o.exists(tx, name) {
+			o.give(tx.At(name), p, renews)
+			reply.Enrolled++
 		}
-		reply.Enrolled++
 	}
 	return reply, nil
+}
+
+func (o *office) exists(tx tx, name string) bool {
+	if o.isInUse(tx, name) {
+		return true
+	}
+	_, found := tx.Get(name)
+	return found
 }
 
 // isInUse knows a busy account by its timer. The records of 32 such would not fit in one command.
@@ -93,18 +92,13 @@ func (o *office) check(c Cycle, now int64) (_ plan, renews int64, _ error) {
 	return plan{uint8(i * codeStep)}, max(c.At, now+1), nil
 }
 
-// give takes the account if that is not in use, since its first renewal needs to know how it stood. Otherwise unused is nil.
-func (o *office) give(e sdk.Entry, p plan, renews int64, unused *account) {
+func (o *office) give(e sdk.Entry, p plan, renews int64) {
 	if renews == 0 {
 		o.plans.Delete(e) // and its timer with it
 		return
 	}
 	o.plans.Put(e, &p)
 	o.renewal.Set(e, nanoseconds(renews))
-	if unused != nil {
-		now := unused.seen()
-		o.seen.Put(e, &now)
-	}
 }
 
 func (o *office) renew(e sdk.Entry) {
@@ -112,7 +106,6 @@ func (o *office) renew(e sdk.Entry) {
 	p, _ := o.plans.Get(e)
 	i := p.Offer / codeStep
 	record, a := o.accountIn(e)
-	expires := o.expiryAfterRenewal(e, &a)
 	a.tidy()
 	charged, _, err := a.buy(o.Tariff, offers[i].name)
 	if err != nil {
@@ -121,5 +114,5 @@ func (o *office) renew(e sdk.Entry) {
 	}
 	o.accounts.Put(e, record)
 	o.renewed.Emit(e, &Notice{offers[i].name, charged, a.balance()})
-	o.noteActivityUntil(e, a.activity(charged), expires)
+	o.noteActivity(e, a.activity(charged))
 }

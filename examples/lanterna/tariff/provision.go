@@ -9,6 +9,9 @@ import (
 const (
 	maxRange = 32
 	maxFirst = 1e15
+
+	// provisionedIMSIs starts the block that made-up subscribers have to themselves. See mayBeUnregistered.
+	provisionedIMSIs = "00109"
 )
 
 func validRange(first uint64, count uint32) bool {
@@ -110,7 +113,7 @@ func (d *dice) identify(s *Subscriber) {
 	t = strconv.AppendInt(t, 1+d.below(200), 10)
 	t = t.add(" ").add(streets[d.below(8)]).add(", ").add(towns[d.below(8)]).add(", ").digits(d.below(1e5), 5)
 	address := len(t)
-	t = t.add("00101").digits(d.below(1e10), 10)
+	t = t.add(provisionedIMSIs).digits(d.below(1e10), 10)
 	imsi := len(t)
 	t = t.add("8944").digits(d.below(1e15), 15)
 	iccid := len(t)

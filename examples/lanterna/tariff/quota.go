@@ -25,6 +25,10 @@ func (r *Reservation) end(number uint32) {
 // A set has bit i for grant i of a session. These rules let a session hold 32, and no stored one has over 64.
 type set uint64
 
+// oldest and newest return a set of one, or an empty set if s is empty.
+func (s set) oldest() set { return s & -s }
+func (s set) newest() set { return set(uint64(1) << 63 >> bits.LeadingZeros64(uint64(s))) }
+
 // A table finds the grants that have a 32-bit key. It lists them under each byte of it, so the fuel does not depend on the keys.
 // Searching the grants for each entry would take more fuel than the longest request has.
 type table [256][4]set
@@ -45,10 +49,11 @@ type quotas struct {
 	all    []*Reservation // oldest first
 	number uint32         // of the request
 
-	group, lowPart, highPart table         // the last only for lists, which release 1.2.0 granted to
-	wholeGroup, single       set           // those of a whole group, and those of one service
-	inForce                  [services]set // when the network made the request
-	inForceLater             [services]set // for some request with a higher number
+	group, part        table
+	wholeGroup, single set           // those of a whole group, and those of one service
+	noGroup            set           // those of group 0
+	inForce            [services]set // when the network made the request
+	inForceLater       [services]set // for some request with a higher number
 }
 
 func (a *account) quotasOf(r *CreditRequest) *quotas {
@@ -64,19 +69,19 @@ func (a *account) quotasOf(r *CreditRequest) *quotas {
 }
 
 func (q *quotas) add(g *Reservation) {
-	g.Spare = max(g.Spare, 0) // release 1.2.0 may have stored less
 	grant := set(1) << len(q.all)
 	q.all = append(q.all, g)
 	q.group.add(g.Group, grant)
+	if g.Group == 0 {
+		q.noGroup |= grant
+	}
 	switch {
 	case g.Part == 0:
 		q.wholeGroup |= grant
 	case g.Part>>32 == 1:
 		q.single |= grant
-	default:
-		q.highPart.add(uint32(g.Part>>32), grant)
+		q.part.add(uint32(g.Part), grant)
 	}
-	q.lowPart.add(uint32(g.Part), grant)
 	if g.Number <= q.number && (!g.Ended || q.number <= g.EndedBy) {
 		q.inForce[g.Service%services] |= grant
 	}
@@ -91,15 +96,23 @@ func (q *quotas) withPart(part uint64) set {
 	case part == 0:
 		return q.wholeGroup
 	case part>>32 == 1:
-		return q.lowPart.find(uint32(part)) & q.single
+		return q.part.find(uint32(part))
 	}
-	return q.lowPart.find(uint32(part)) & q.highPart.find(uint32(part>>32))
+	return 0 // A list is granted nothing.
 }
 
-// newest returns nil for an empty set.
-func (q *quotas) newest(grants set) *Reservation {
-	if grants == 0 {
-		return nil
+// meantBy returns the grants that an entry may mean, given those of its group and those with its part.
+// A network may leave the rating group or the service out of a name.
+func (q *quotas) meantBy(use *ServiceUse, ofGroup, withPart set) set {
+	meant := ^set(0)
+	if use.Group != 0 {
+		meant = ofGroup | q.noGroup
 	}
-	return q.all[bits.Len64(uint64(grants))-1]
+	if use.Part>>32 == 1 {
+		meant &= withPart | ^q.single
+	}
+	return meant
 }
+
+// at returns the grant in a set of one.
+func (q *quotas) at(one set) *Reservation { return q.all[bits.TrailingZeros64(uint64(one))] }

@@ -1,6 +1,6 @@
 package tariff
 
-import "math/bits"
+import "example.com/rulebook/sdk"
 
 // What a session's request reports: it is drawn from the grants, those that it ends are released, and then it is paid.
 
@@ -11,95 +11,174 @@ type bill struct {
 	excess          [services]int64 // beyond the grants
 }
 
-// reports returns the entries as they are to be charged. One that only another service's grant covers is recounted in the unit of that,
-// since its rating group may have been given a new service meanwhile.
-func (q *quotas) reports(demands []demand, grants []Grant) ([]demand, error) {
-	inForce := q.inForce[voice] | q.inForce[sms] | q.inForce[data]
-	reports := demands
-	for i := range demands {
-		d := &demands[i]
-		if d.Part != SumPart && (len(d.Others) == 0 || q.inForce[d.service%services] == inForce) || d.void {
-			continue
-		}
-		ofGroup := q.group.find(d.Group)
-		if d.Part == SumPart && ofGroup&inForce&^q.wholeGroup != 0 {
-			return nil, errBadServices
-		}
-		if service, used := q.recount(d, ofGroup&(q.withPart(d.Part)|q.wholeGroup)); service != 0 {
-			if &reports[0] == &demands[0] {
-				reports = clone(demands)
-			}
-			reports[i].service, reports[i].size, reports[i].used = service, sizeOf(service), used
-			grants[i].Recounted = true
-		}
-	}
-	return reports, nil
+// A drawing is one request's round of reports.
+type drawing struct {
+	*account
+	*quotas
+	bill
+	prepaid, covering set // the grants that have bundled units or spare octets left, and those that have anything
+	shared            set
 }
 
-// recount returns what an entry has counted in the unit of one of these grants, unless one has its own unit. Otherwise it returns zeros.
-func (q *quotas) recount(d *demand, grants set) (service uint8, used int64) {
-	if grants&q.inForce[d.service%services] != 0 {
-		return 0, 0
-	}
-	for _, other := range d.others() {
-		if code := serviceCode(other.Service); grants&q.inForce[code%services] != 0 && uint64(other.Used) <= uint64(maxUnits*sizeOf(code)) {
-			return code, other.Used
-		}
-	}
-	return 0, 0
-}
-
-// draw takes what each entry has used from the one grant that can cover it, and ends the grants that the entries name.
-func (a *account) draw(q *quotas, demands []demand, b *bill) {
-	spare := *a.spare()
+// draw takes what each entry has used from the grants that cover it, and ends the grants that the entries name.
+// It voids an entry that reports more than a session of that age can have used. A repeat is judged alike, and charged nothing.
+func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, age int64, repeat bool) *bill {
+	q := a.quotasOf(r)
+	w := &append(sdk.Slice[drawing](1), drawing{account: a, quotas: q})[0]
+	most := w.survey(age)
 	var ending set
 	for i := range demands {
 		d := &demands[i]
 		if d.void {
 			continue
 		}
-		service, lack := d.service%services, d.used
-		if service == data {
-			prepaid := min(lack, spare)
-			lack -= prepaid
-			spare -= prepaid
+		ofGroup, withPart := q.group.find(d.Group), q.withPart(d.Part)
+		own, whole := ofGroup&withPart, ofGroup&q.wholeGroup
+		service, used := d.service%services, d.used
+		if len(d.Others) > 0 && (own|whole)&q.inForce[service] == 0 {
+			service, used = q.recount(d, own|whole, q.meantBy(d.ServiceUse, ofGroup, withPart))
+			service %= services
 		}
-		ofGroup := q.group.find(d.Group)
-		sources := ofGroup & q.withPart(d.Part) & q.inForce[service]
+		if used > most[service] {
+			d.void, d.refusal, d.used = true, errBadUnits, 0
+			continue
+		}
+		grants[i].Recounted = service != d.service
+		inForce := q.inForce[service]
+		sources := own & inForce
 		ending |= sources
 		if sources == 0 {
-			sources = ofGroup & q.wholeGroup & q.inForce[service]
+			sources = whole & inForce
 		}
-		if sources != 0 && lack > 0 {
-			lack -= a.drawFrom(q.newest(sources), lack, d.size, b)
+		if repeat {
+			continue
 		}
-		excess := d.whole(lack)
-		b.excess[service] += excess
-		spare += excess*d.size - lack
+		lack, size := used, sizeOf(service)
+		if service == data {
+			spare := min(lack, a.past.Spare)
+			lack -= spare
+			a.past.Spare -= spare
+		}
+		source := sources.newest()
+		if lack > 0 && source&w.covering != 0 {
+			lack -= w.drawFrom(source, lack, size)
+		}
+		if lack == 0 {
+			continue
+		}
+		if source == 0 {
+			w.shared |= q.meantBy(d.ServiceUse, ofGroup, withPart) & inForce
+		}
+		// A vague report may have taken this entry's cover in place of another's.
+		if pool := w.shared & inForce & w.covering; pool != 0 && source&^w.shared == 0 {
+			lack = w.drawFromPool(pool, lack, size)
+		}
+		excess := divide(lack+size-1, size)
+		w.excess[service] += excess
+		a.past.Spare += excess*size - lack
 	}
-	*a.spare() = spare
-	for ; ending != 0; ending &= ending - 1 {
-		q.all[bits.TrailingZeros64(uint64(ending))].end(q.number)
+	for left := ending | w.shared; left != 0; left &= left - 1 {
+		one := left.oldest()
+		g := q.at(one)
+		g.Shared = w.shared&one != 0
+		if ending&one != 0 {
+			g.end(q.number)
+		}
+	}
+	return &w.bill
+}
+
+// survey notes what the grants have left, and returns the most that an entry of each service may report, in the caller's units.
+func (w *drawing) survey(age int64) (most [services]int64) {
+	for service := uint8(voice); service < services; service++ {
+		most[service] = mostUsage(service, age) * sizeOf(service)
+	}
+	for i, g := range w.all {
+		one := set(1) << i
+		w.note(one, g)
+		if g.Shared {
+			w.shared |= one
+		}
+		if w.inForce[g.Service%services]&one != 0 {
+			most[g.Service%services] += g.cover(sizeOf(g.Service))
+		}
+	}
+	return most
+}
+
+func (w *drawing) note(one set, g *Reservation) {
+	switch {
+	case g.Bundled+g.Spare > 0:
+		w.prepaid, w.covering = w.prepaid|one, w.covering|one
+	case g.Bought > 0:
+		w.prepaid, w.covering = w.prepaid&^one, w.covering|one
+	default:
+		w.prepaid, w.covering = w.prepaid&^one, w.covering&^one
 	}
 }
 
-// drawFrom bills as much of a usage as a grant covers, and returns that much. A kilobyte is paid for at its first octet, and the grant keeps its rest.
-func (a *account) drawFrom(g *Reservation, used, size int64, b *bill) (covered int64) {
+// recount returns what an entry has counted in the unit of a grant that it names, or else of one that it may mean, or else in its own.
+// Its rating group may have been given a new service since the grant, or be left out.
+func (q *quotas) recount(d *demand, named, meant set) (service uint8, used int64) {
+	if service, used := q.countFor(d, named); service != 0 {
+		return service, used
+	}
+	if meant&q.inForce[d.service%services] == 0 {
+		if service, used := q.countFor(d, meant); service != 0 {
+			return service, used
+		}
+	}
+	return d.service, d.used
+}
+
+// countFor returns the first of an entry's other counts that is in the unit of one of these grants, or zeros.
+func (q *quotas) countFor(d *demand, grants set) (service uint8, used int64) {
+	if grants == 0 {
+		return 0, 0
+	}
+	for _, other := range d.others() {
+		code := serviceCode(other.Service)
+		if grants&q.inForce[code%services] != 0 && uint64(other.Used) <= uint64(maxUnits*sizeOf(code)) {
+			return code, other.Used
+		}
+	}
+	return 0, 0
+}
+
+// drawFromPool bills a usage to any of some grants, and returns how much of it they lack.
+func (w *drawing) drawFromPool(pool set, lack, size int64) int64 {
+	for lack > 0 && pool&w.prepaid != 0 { // The subscriber has the benefit of the doubt.
+		one := (pool & w.prepaid).oldest()
+		g := w.at(one)
+		lack -= w.drawFrom(one, min(lack, g.Bundled*size+g.Spare), size)
+	}
+	for lack > 0 && pool&w.covering != 0 {
+		lack -= w.drawFrom((pool & w.covering).oldest(), lack, size)
+	}
+	return lack
+}
+
+// drawFrom bills as much of a usage as one grant covers, and returns that much. A kilobyte is paid for at its first octet, and the grant keeps its rest.
+func (w *drawing) drawFrom(one set, used, size int64) (covered int64) {
+	g := w.at(one)
 	covered = min(used, g.cover(size))
 	units := divide(max(0, covered-g.Spare)+size-1, size)
 	g.Spare += units*size - covered
 	bundled, bought := g.take(units)
-	cost := min(g.Held, a.cost(g.Rate, bought))
+	cost := min(g.Held, w.cost(g.Rate, bought))
 	g.Held -= cost
-	b.bundled[g.Service%services] += bundled
-	b.bought[g.Service%services] += bought
-	b.owed += cost
+	w.bundled[g.Service%services] += bundled
+	w.bought[g.Service%services] += bought
+	w.owed += cost
+	if g.Bundled == 0 { // Otherwise it has what it had.
+		w.note(one, g)
+	}
 	return covered
 }
 
 // releaseOver removes a session's grants that are over. It moves the account's others in runs, to save fuel.
 func (a *account) releaseOver(s *Session, stray bool) {
-	all, gone, unmoved, spare := a.Reservations, 0, 0, int64(0)
+	all, gone, unmoved := a.Reservations, 0, 0
 	for i := range all {
 		g := &all[i]
 		if g.ID != s.ID || !g.Session {
@@ -111,7 +190,7 @@ func (a *account) releaseOver(s *Session, stray bool) {
 		usedUp := g.Bundled+g.Bought+g.Spare == 0
 		awaited := !g.Ended || stray || s.awaits(g.Number, g.EndedBy) // nothing tells which requests a forgotten session lacks
 		if usedUp || !awaited {
-			spare += g.Spare
+			a.past.Spare += g.Spare
 			copy(all[unmoved-gone:], all[unmoved:i])
 			gone, unmoved = gone+1, i+1
 		}
@@ -119,7 +198,6 @@ func (a *account) releaseOver(s *Session, stray bool) {
 	if gone > 0 {
 		copy(all[unmoved-gone:], all[unmoved:])
 		a.Reservations = all[:len(all)-gone]
-		a.addSpare(spare)
 	}
 }
 

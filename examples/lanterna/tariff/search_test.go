@@ -104,7 +104,7 @@ func (h *history) checkHeld(d *delivery) error {
 		awaited := q.expires > h.Now().Unix() && (q.endedBy == 0 || slices.Contains(q.session.arrived[q.number:q.endedBy], false))
 		i := slices.IndexFunc(d.after.Reservations, q.is)
 		if i < 0 {
-			if awaited && q.cover > 0 {
+			if awaited && q.cover > 0 && !q.session.vague {
 				return fmt.Errorf("the grant to request %d has lost its cover", q.number)
 			}
 			continue
@@ -114,7 +114,7 @@ func (h *history) checkHeld(d *delivery) error {
 		switch cover := (r.Bundled+r.Bought)*h.size() + r.Spare; {
 		case !awaited || cover == 0:
 			return fmt.Errorf("%v is held for no report", r)
-		case r.Rate != q.rate || cover < q.cover || cover > q.cover && h.service == "voice":
+		case r.Rate != q.rate || cover < q.cover && !q.session.vague || cover > q.cover && h.service == "voice":
 			return fmt.Errorf("%v should cover %d at %d", r, q.cover, q.rate)
 		}
 	}
@@ -139,6 +139,8 @@ func (h *history) checkBill(d *delivery) error {
 	billed, fromBundle := billedOf(d.after)-billedOf(d.before), bundleOf(d.before)-bundleOf(d.after)
 	var least, most int64
 	switch {
+	case d.session.vague:
+		return nil
 	case h.service == "voice":
 		free := fromBundle - d.bundled
 		if free < 0 || free > d.excess || free > 0 && d.Zone == "world" {

@@ -89,6 +89,18 @@ func (o *office) ownSince(tx tx, name, imsi string) int64 {
 	return 0
 }
 
+// mayBeUnregistered reports whether an IMSI that has no SIM may be that of an account from before v6. Rules cannot search the accounts,
+// but only provision gave those their IMSIs.
+func (o *office) mayBeUnregistered(tx tx, imsi string) bool {
+	if isInBlock(imsi, provisionedIMSIs) {
+		_, givenUp := o.holders.Get(tx.At(imsi))
+		return !givenUp
+	}
+	return o.raised > 0 && o.mayBeOfEarlierRelease(tx, imsi)
+}
+
+func isInBlock(imsi, prefix string) bool { return len(imsi) == 15 && imsi[:len(prefix)] == prefix }
+
 func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	var a account
 	record, err := o.find(tx.View, args.Account, &a)
@@ -101,6 +113,9 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 	}
 	switch s, err := o.findSIM(tx.View, args.IMSI); {
 	case err == errUnknownIMSI:
+		if args.IMSI != previous && o.mayBeUnregistered(tx, args.IMSI) {
+			return Swapped{}, errIMSITaken
+		}
 	case err != nil:
 		return Swapped{}, err
 	case s.Account == args.Account && args.IMSI == previous:
@@ -109,7 +124,7 @@ func (o *office) swapSIM(tx tx, args Swap) (Swapped, error) {
 		since = max(s.heldSince(), 1) // One that comes back is no longer original, so that the one between stays old.
 	case args.IMSI != previous || s.isOriginal():
 		return Swapped{}, errIMSITaken
-	default: // It was given away before its owner had registered it.
+	default: // An earlier release gave it away before its owner had registered it.
 		other, _ := tx.Get(s.Account)
 		if other.IMSI == args.IMSI {
 			other.IMSI = ""
@@ -208,10 +223,11 @@ func (o *office) ranForLastHolder(view view, r *CreditRequest) bool {
 	if _, err := o.find(view, last.Account, &a); err != nil {
 		return false
 	}
-	if a.recall(); r.Kind == "event" {
+	a.recall()
+	if r.Kind == "event" {
 		return a.checkEventIsNew(r) != nil
 	}
-	this := a.traceOf(r)
+	this := a.traceOfRequest(r)
 	_, known := a.takeSession(r.Session)
 	return known || a.findTrace(&this) != nil
 }

@@ -1,6 +1,7 @@
 package tariff_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -68,12 +69,53 @@ func TestAProvisionedIMSIIsNotGivenAway(t *testing.T) {
 	expectHolder(t, book, imsi, "1")
 }
 
-func TestAnAccountFromBeforeV6TakesItsIMSIBack(t *testing.T) {
-	book := sdktest.Start(t, "../v5")
+func TestAnIMSIFromBeforeV6IsNotGivenAway(t *testing.T) {
+	for _, versions := range [][]string{{"v5", "v6"}, {"v1", "v3", "v7"}} {
+		book := sdktest.Start(t, "../"+versions[0])
+		book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
+		for _, version := range versions[1:] {
+			book.Upgrade("../" + version)
+		}
+		imsi := statement(book, "1").IMSI
+		book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).Declined("imsi_taken")
+
+		// It is free once its owner has given it up.
+		book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: someIMSI}).OK(nil)
+		book.Advance(time.Hour)
+		book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).OK(nil)
+	}
+}
+
+func TestAnIMSIOfAnEarlierReleaseIsNotGivenAway(t *testing.T) {
+	book := sdktest.Start(t, filepath.Join(release140(t), "v4"))
 	book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
-	book.Upgrade("../v6")
+	convert(book, "v4")
+	book.Upgrade("../after140/v6")
 	imsi := statement(book, "1").IMSI
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).Declined("imsi_taken")
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: "001010000000001"}).Declined("imsi_taken")
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: "234150000000001"}).OK(nil)
+	book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: imsi}).OK(nil)
+	book.Call("sims_registered", `{}`).OK(nil)
+	book.Upgrade("../from140/v7")
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).Declined("imsi_taken")
+	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: "001010000000001"}).OK(nil)
+}
+
+// givenAway returns a book on which release 1.4.0's rules have given account 1's IMSI to account 2.
+func givenAway(t *testing.T) (_ *sdktest.Book, imsi string) {
+	book := sdktest.Start(t, filepath.Join(release140(t), "v5"))
+	book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
+	book.Upgrade(filepath.Join(release140(t), "v6"))
+	imsi = statement(book, "1").IMSI
 	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).OK(nil)
+	book.Upgrade("../from140/v6", sdktest.Force()) // It would have declined that call.
+	book.Call("sims_registered", `{}`).OK(nil)
+	return book, imsi
+}
+
+func TestAnAccountFromBeforeV6TakesItsIMSIBack(t *testing.T) {
+	book, imsi := givenAway(t)
 	book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: imsi}).OK(nil)
 	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).Declined("imsi_taken")
 	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: someIMSI}).OK(tariff.Swapped{})
@@ -132,11 +174,7 @@ func TestEverySIMThatIsSwappedOutIsRetired(t *testing.T) {
 }
 
 func TestWhoTakesAnIMSIBackPaysForNoEarlierUse(t *testing.T) {
-	book := sdktest.Start(t, "../v5")
-	book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
-	book.Upgrade("../v6")
-	imsi := statement(book, "1").IMSI
-	book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).OK(nil)
+	book, imsi := givenAway(t)
 	report := fromSIM("", imsi, "termination", 1, seconds(60, 0))
 	report.Made = uint32(book.Now().Unix())
 	for range 2 {
@@ -171,12 +209,9 @@ func TestAnUndatedCopyDoesNotFollowItsIMSIToTheNextHolder(t *testing.T) {
 
 func TestADatedCopyIsNotChargedToWhoTakesItsIMSIBack(t *testing.T) {
 	for _, fast := range []uint32{0, 5} {
-		book := sdktest.Start(t, "../v5")
-		book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
-		book.Upgrade("../v6")
-		imsi, event := statement(book, "1").IMSI, madeNow(book, "event", 7, 0, oneText)
+		book, imsi := givenAway(t)
+		event := madeNow(book, "event", 7, 0, oneText)
 		event.Account, event.Made = tariff.IMSIPrefix+imsi, event.Made+fast
-		book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).OK(nil)
 		book.Call("credit_control", event).OK(nil)
 		book.Call("swap_sim", tariff.Swap{Account: "1", IMSI: imsi}).OK(nil)
 		book.Advance(6 * time.Minute)
@@ -205,11 +240,7 @@ func TestARetiredSIMsLastReportIsNotChargedToTheNextHolder(t *testing.T) {
 // The owner registers it, or swaps it out.
 func TestTheOwnerOfAForgottenIMSIPaysForNoEarlierUse(t *testing.T) {
 	for _, keeps := range []bool{true, false} {
-		book := sdktest.Start(t, "../v5")
-		book.Call("provision", `{"first": 1, "count": 2}`).OK(nil)
-		book.Upgrade("../v6")
-		imsi := statement(book, "1").IMSI
-		book.Call("swap_sim", tariff.Swap{Account: "2", IMSI: imsi}).OK(nil)
+		book, imsi := givenAway(t)
 		report := fromSIM("", imsi, "termination", 1, seconds(60, 0))
 		report.Made = uint32(book.Now().Unix())
 		book.Call("credit_control", report).OK(nil)
@@ -228,8 +259,10 @@ func TestWhoIsProvisionedWithAForgottenIMSIPaysForNoEarlierUse(t *testing.T) {
 	elsewhere.Call("provision", one).OK(nil)
 	imsi := statement(elsewhere, "1").IMSI
 
-	book := withAda(t, "v6", 1_000_000)
+	book := networkUnder(t, filepath.Join(release140(t), "v6")).Book // which gave out any IMSI
 	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: imsi}).OK(nil)
+	book.Upgrade("../from140/v6", sdktest.Force())
+	book.Call("sims_registered", `{}`).OK(nil)
 	event := madeNow(book, "event", 7, 0, oneText)
 	event.Account = tariff.IMSIPrefix + imsi
 	book.Call("credit_control", event).OK(nil)

@@ -1,17 +1,21 @@
 package tariff_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"reflect"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
 	"example.com/rulebook/internal/proof/cache"
 	"example.com/rulebook/sdk/sdktest"
 )
 
-// Accounts that the rules of release 1.2.0 wrote go on under these, and under those again after a rollback.
+// Accounts that the rules of earlier releases wrote go on under these.
 
 func release120(t *testing.T) string {
 	return lanternaAt(t, "27c786c7a00de1bf316b1ee544230b87406400ce")
@@ -19,6 +23,19 @@ func release120(t *testing.T) string {
 
 func release130(t *testing.T) string {
 	return lanternaAt(t, "5160a79d0a5a4880a15c4a32f5046b0933c022da")
+}
+
+func release140(t *testing.T) string {
+	return lanternaAt(t, "c67cb472b3198a6aff0621c7af1ef296a278bed2")
+}
+
+// convert replaces an earlier release's rules with these.
+func convert(book *sdktest.Book, version string) {
+	if version >= "v5" {
+		book.Upgrade("../from140/"+version, sdktest.KeepOld(), sdktest.Discard("table:seen"))
+		return
+	}
+	book.Upgrade("../from140/"+version, sdktest.KeepOld())
 }
 
 // lanternaAt returns the folder of Lanterna in a commit.
@@ -33,35 +50,95 @@ func lanternaAt(t *testing.T, commit string) string {
 	return filepath.Join(source, "examples", "lanterna")
 }
 
-// Activate refuses another record type under the same layout.
-func TestEachVersionReplacesThatOfRelease120AndIsRolledBack(t *testing.T) {
-	for _, version := range []string{"v1", "v3", "v5"} {
-		earlier := filepath.Join(release120(t), version)
-		book := sdktest.Start(t, earlier)
-		book.Call("provision", `{"first": 1, "count": 1}`).OK(nil)
-		before := book.Record("1")
-		for _, rules := range []string{"../" + version, earlier} {
-			book.Upgrade(rules)
-			if after := book.Record("1"); after.Layout != before.Layout || after.String() != before.String() {
-				t.Errorf("%s changed %v to %v", rules, before, after)
+// busyUnder returns a book whose account 1 has grants, sessions, events and a begun kilobyte.
+func busyUnder(t *testing.T, rules string) *sdktest.Book {
+	book := sdktest.Start(t, rules)
+	book.Call("provision", `{"first": 1, "count": 1}`).OK(nil)
+	book.Call("usage", `{"account": "1", "id": 3, "service": "data", "want": 5000}`).OK(nil)
+	for session := range uint64(20) {
+		for _, kind := range []string{"initial", "event"} {
+			r := madeNow(book, kind, session, 0, octets(400, 5000))
+			r.Account = "1"
+			book.Call("credit_control", r).OK(nil)
+		}
+	}
+	return book
+}
+
+// shown is the reply of account, without the fields that only one release has.
+func shown(book *sdktest.Book) (fields map[string]any) {
+	if err := json.Unmarshal([]byte(book.Call("account", `{"account": "1"}`).OK(nil).Reply.String()), &fields); err != nil {
+		panic(err)
+	}
+	for list, names := range map[string][]string{"reservations": {"lent", "margin", "shared"}, "sessions": {"spare", "opened"}} {
+		for _, row := range fields[list].([]any) {
+			for _, name := range names {
+				delete(row.(map[string]any), name)
 			}
+		}
+	}
+	return fields
+}
+
+func TestEachVersionOfRelease140IsConvertedAndGoesOnToTheLast(t *testing.T) {
+	for number := 1; number <= 7; number++ {
+		version := fmt.Sprint("v", number)
+		earlier := filepath.Join(release140(t), version)
+		book := busyUnder(t, earlier)
+		before := shown(book)
+		for other := 1; other <= 7; other++ {
+			if book.Activate(fmt.Sprint("../v", other)) == nil {
+				t.Fatalf("v%d took the records of that release's %s, which it cannot read", other, version)
+			}
+		}
+		convert(book, version)
+		if after := shown(book); !reflect.DeepEqual(after, before) {
+			t.Errorf("%s changed %v to %v", version, before, after)
+		}
+		if book.Activate(earlier) == nil {
+			t.Fatalf("that release's %s came back", version)
+		}
+		for later := number + 1; later <= 7; later++ {
+			book.Upgrade(fmt.Sprint(pick(later%2, "../from140/v", "../after140/v"), later), sdktest.KeepOld())
+		}
+		if after := shown(book); after["balance"] != before["balance"] || after["layout"] != 3.0 {
+			t.Errorf("%v became %v", before, after)
 		}
 	}
 }
 
-func TestV6ReplacesThatOfRelease130AndIsRolledBack(t *testing.T) {
-	earlier := filepath.Join(release130(t), "v6")
-	book := sdktest.Start(t, earlier)
-	book.Call("open", `{"account": "ada"}`).OK(nil)
-	book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
-	book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: someIMSI}).OK(nil)
-	book.Call("credit_control", fromSIM("", someIMSI, "initial", 0, octets(400, 0))).OK(nil)
-	for number, rules := range []string{"../v6", earlier, "../v6", earlier} {
-		book.Upgrade(rules)
-		book.Call("credit_control", fromSIM("", someIMSI, "update", uint32(1+number), octets(400, 0))).OK(nil)
+func TestABegunKilobyteIsChargedOnceWhicheverReleaseBeganIt(t *testing.T) {
+	for _, release := range []string{release120(t), release130(t), release140(t)} {
+		for _, want := range []int64{0, 5000} {
+			book := sdktest.Start(t, filepath.Join(release, "v1"))
+			book.Call("open", `{"account": "ada"}`).OK(nil)
+			book.Call("topup", `{"account": "ada", "amount": 100}`).OK(nil)
+			ask(book, "initial", 7, 0, octets(0, want)).OK(nil)
+			ask(book, "update", 7, 1, tariff.ServiceUse{Group: 1, Part: single(1), Service: "data", Used: 1}).OK(credit(10, 90, tariff.Grant{}))
+			convert(book, "v1")
+			if book.Rollback() == nil {
+				t.Fatal("rules came back that cannot find the rest of the kilobyte")
+			}
+			ask(book, "update", 7, 2, octets(999, 0)).OK(credit(0, 90, tariff.Grant{}))
+			ask(book, "update", 7, 3, octets(1, 0)).OK(credit(10, 80, tariff.Grant{}))
+		}
 	}
-	if got := ada(book).DataUsed; got != 2 {
-		t.Errorf("2000 octets were counted as %d kB", got)
+}
+
+func TestASessionByIMSIOutlastsTheConversion(t *testing.T) {
+	const foreignIMSI = "234150000000001"
+	for _, release := range []string{release130(t), release140(t)} {
+		book := sdktest.Start(t, filepath.Join(release, "v6"))
+		book.Call("open", `{"account": "ada"}`).OK(nil)
+		book.Call("topup", `{"account": "ada", "amount": 1000000}`).OK(nil)
+		book.Call("swap_sim", tariff.Swap{Account: "ada", IMSI: foreignIMSI}).OK(nil)
+		book.Call("credit_control", `{"account": "imsi:`+foreignIMSI+`", "kind": "initial", "session": 7}`).OK(nil)
+		convert(book, "v6")
+		report := tariff.CreditRequest{Account: "imsi:" + foreignIMSI, Kind: "update", Session: 7, Number: 1, Services: []tariff.ServiceUse{seconds(7200, 0)}}
+		book.Call("credit_control", report).OK(nil)
+		if got := ada(book).VoiceUsed; got != 7200 {
+			t.Errorf("two hours of a session that may be as old were counted as %d s", got)
+		}
 	}
 }
 
@@ -71,10 +148,10 @@ func TestOverlappingGrantsOfRelease120AnswerToTheirOwnNames(t *testing.T) {
 	book.Call("open", `{"account": "ada"}`).OK(nil)
 	book.Call("topup", tariff.Payment{Account: "ada", Amount: 50 * 1500}).OK(nil)
 	ask(book, "initial", 7, 0, inGroup(12, 0, 10), inGroup(0, 0, 10), inGroup(single(3), 0, 10), seconds(0, 10), seconds(0, 10)).OK(nil)
-	book.Upgrade("../v1")
+	convert(book, "v1")
 	ask(book, "update", 7, 1, inGroup(12, 5, 5)).OK(credit(5*1500, 45*1500, ambiguous))
 	ask(book, "update", 7, 2, inGroup(single(3), 5, 5)).OK(credit(5*1500, 40*1500, ambiguous))
-	ask(book, "update", 7, 3, inGroup(0, 5, 5), seconds(5, 100)).OK(credit(10*1500, 30*1500, tariff.Grant{Units: 5}, tariff.Grant{Units: 25, Final: true}))
+	ask(book, "update", 7, 3, inGroup(0, 5, 5), seconds(5, 100)).OK(credit(10*1500, 30*1500, ambiguous, tariff.Grant{Units: 20, Final: true}))
 }
 
 // A list has overshot by 50 s, and borrowed them from service 3. That one's report then pays for them as excess.
@@ -84,39 +161,33 @@ func TestALoanOfRelease120IsChargedOnceAndHoldsNothing(t *testing.T) {
 	book.Call("topup", tariff.Payment{Account: "ada", Amount: 300 * 1500}).OK(nil)
 	ask(book, "initial", 7, 0, inGroup(12, 0, 100), inGroup(single(3), 0, 100)).OK(nil)
 	ask(book, "update", 7, 1, inGroup(12, 150, 0)).OK(nil)
-	if lender := ada(book).Reservations[0]; lender.Lent != 50 || lender.Margin == 0 {
-		t.Fatalf("%+v has made no loan", lender)
-	}
-	book.Upgrade("../v1")
+	convert(book, "v1")
 	ask(book, "update", 7, 2, inGroup(single(3), 100, 600)).OK(credit(100*1500, 50*1500, tariff.Grant{Units: 50, Final: true}))
 }
 
-func TestASessionOfRelease120KeepsItsSpareOctets(t *testing.T) {
-	book := sdktest.Start(t, filepath.Join(release120(t), "v1"))
-	book.Call("open", `{"account": "ada"}`).OK(nil)
-	book.Call("topup", `{"account": "ada", "amount": 100}`).OK(nil)
-	ask(book, "initial", 7, 0, octets(1, 0)).OK(credit(10, 90, tariff.Grant{}))
-	book.Upgrade("../v1")
-	ask(book, "update", 7, 1, octets(999, 0)).OK(credit(0, 90, tariff.Grant{}))
-	ask(book, "update", 7, 2, octets(1, 0)).OK(credit(10, 80, tariff.Grant{}))
-}
-
-// Each network keeps to its grants, and to one scope for each rating group. The rules change twice with its requests on their way.
-func TestRandomHistoriesOutlastAnUpgradeFromRelease120AndARollback(t *testing.T) {
+// Each network keeps to its grants, and to one scope for each rating group. The rules are converted with its requests on their way.
+func TestRandomHistoriesOutlastTheConversion(t *testing.T) {
 	names := []name{{1, single(1)}, {1, single(2)}, {2, 0}}
-	for _, version := range []string{"v1", "v3"} {
-		earlier := filepath.Join(release120(t), version)
-		book := sdktest.Start(t, earlier)
+	for _, earlier := range []string{filepath.Join(release120(t), "v1"), filepath.Join(release120(t), "v3"), filepath.Join(release140(t), "v3")} {
+		book, version := sdktest.Start(t, earlier), filepath.Base(earlier)
 		var all []*history
 		for seed := range 2 * *histories {
 			kind := habits{service: []string{"voice", "data"}[seed%2], bundles: seed%4 > 1, names: names}
 			all = append(all, newHistory(book, version, kind, seed))
 		}
-		for change, rules := range []string{earlier, "../" + version, earlier} {
-			book.Upgrade(rules)
+		for _, rules := range []string{earlier, "../from140/" + version} {
+			if !strings.HasPrefix(earlier, release140(t)) { // The conversion trusts no receipt for what older rules ran.
+				for _, h := range all {
+					if err := h.deliverAll(); err != nil {
+						t.Fatal(h.failure(err))
+					}
+				}
+				book.Advance(time.Second)
+			}
+			book.Upgrade(rules, sdktest.Force())
 			for _, h := range all {
 				h.tell("the rules are %s", rules)
-				if err := h.runAcrossReleases(change == 2); err != nil {
+				if err := h.runAcrossReleases(); err != nil {
 					t.Fatal(h.failure(err))
 				}
 			}
@@ -124,20 +195,18 @@ func TestRandomHistoriesOutlastAnUpgradeFromRelease120AndARollback(t *testing.T)
 	}
 }
 
-func (h *history) runAcrossReleases(rolledBack bool) error {
+func (h *history) runAcrossReleases() error {
 	for range 25 {
 		if err := h.step(); err != nil {
 			return err
 		}
 	}
-	// The releases keep spare octets in different places. So each change may count the rest of a kilobyte twice or not at all, for each session and grant.
-	slack := (h.size() - 1) * 2 * int64(len(h.sessions)*len(h.names))
-	var unpaid int64
-	if rolledBack && h.service == "data" { // each grant may pay again for a kilobyte that it had begun
-		unpaid = int64(len(h.sessions)*len(h.names)) * (h.price("world")/1000 + 1)
-	}
-	now := statement(h.Book, h.account)
-	if counted := h.counted(now); now.Overrun > unpaid || counted < h.used-slack || counted > h.used+slack {
+	// Each session and grant may hold the rest of a kilobyte.
+	slack := (h.size() - 1) * int64(len(h.sessions)*len(h.names))
+	var now struct{ Overrun, VoiceUsed, DataUsed int64 }
+	h.Record(h.account).Decode(&now)
+	counted := h.counted(tariff.Statement{VoiceUsed: now.VoiceUsed, DataUsed: now.DataUsed})
+	if now.Overrun > 0 || counted < h.used || counted > h.used+slack {
 		return fmt.Errorf("%d is unpaid, and %d units were counted as %d", now.Overrun, h.used, counted)
 	}
 	return nil

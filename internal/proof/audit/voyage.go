@@ -19,7 +19,7 @@ func (a *audit) voyage() {
 	oldGateway, newGateway := buildGateway(lastSource(), "first-gy"), buildGateway(source(), "gy")
 	oldRules := func(v string) string { return buildTariff(lastSource(), lastBinary(), v) }
 	newRules := func(v string) string { return buildTariff(source(), a.Binary, v) }
-	oldV3, v3, v6 := oldRules("v3"), newRules("v3"), newRules("v6")
+	oldV3, v3, v6 := oldRules("v3"), newRules("from140/v3"), newRules("after140/v6")
 	b, end := a.startAnnexBy((*audit).createOld, "init", "--rules", oldRules("v1"))
 	defer end()
 	defer a.absorb(b)
@@ -67,7 +67,7 @@ func buildGateway(source, name string) string {
 
 // buildTariff builds a version of Lanterna's rules, and returns its path.
 func buildTariff(source, binary, version string) string {
-	file := fmt.Sprint(binary, "-", version, ".wasm")
+	file := fmt.Sprint(binary, "-", filepath.Base(version), ".wasm")
 	run(source, binary, "build", "./examples/lanterna/"+version, "-o", file)
 	return file
 }

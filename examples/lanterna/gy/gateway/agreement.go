@@ -8,16 +8,13 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/client"
 	"example.com/rulebook/examples/lanterna/tariff"
 )
 
 // The cluster's terms are those of its first gateway, or of the last that started with NewTerms. The rules keep a hash of them.
-//
-// The rules of earlier releases cannot. Under those, the gateways of one caller compare their terms through its receipts.
-// Each claims this minute and the next, by a read whose id is the minute and whose argument is the hash. The cluster refuses any other under that id.
 
-const termsPeriod = time.Minute
+// termsPeriod is how often a gateway compares its own with them.
+const termsPeriod = 30 * time.Second
 
 var errOtherTerms = errors.New("another gateway of this cluster has another --home-mcc or --rating-group, or had when it last ran, so the two would bill differently")
 
@@ -39,10 +36,9 @@ func (g *Gateway) CheckTerms(ctx context.Context) error {
 	return nil
 }
 
-// WatchTerms keeps up the gateway's claim until ctx ends, and reports any that differs.
+// WatchTerms reports it whenever the cluster's terms differ from the gateway's, until ctx ends.
 func (g *Gateway) WatchTerms(ctx context.Context) {
-	g.agreed = true
-	for ticks := time.Tick(termsPeriod / 2); ; {
+	for ticks := time.Tick(termsPeriod); ; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -61,16 +57,11 @@ func (g *Gateway) compareTerms(ctx context.Context, replace bool) error {
 	switch {
 	case err != nil:
 	case read.Reason == "bad_account":
-		if err = g.claimTerms(ctx); err == nil || err == errOtherTerms {
-			g.claimed = err == nil || replace || g.claimed && g.config.NewTerms // The old terms hold their minutes.
-		}
+		err = tooOld(read.Version, errors.New("they store no terms"))
 	case uint64(stored.Balance) == g.config.Terms.hash():
-		g.claimed = false
-		_ = g.claimTerms(ctx) // in case of a rollback
-	case replace, g.claimed, g.startsAfterARollback(ctx):
+	case replace:
 		g.config.Log.Warn("making this gateway's terms the cluster's")
 		err = g.storeTerms(ctx, "new_terms")
-		g.claimed = g.claimed && err != nil
 	case read.Reason == "unknown_account":
 		err = g.storeTerms(ctx, "terms")
 	default:
@@ -86,12 +77,6 @@ func (g *Gateway) compareTerms(ctx context.Context, replace bool) error {
 }
 
 func (g *Gateway) storeTerms(ctx context.Context, kind string) error {
-	// Gateways that began under earlier rules may not have stored theirs yet.
-	if kind == "terms" {
-		if err := g.claimTerms(ctx); err != nil {
-			return err
-		}
-	}
 	ran, err := g.cluster.Call(ctx, method, tariff.CreditRequest{Account: tariff.TermsKey, Kind: kind, Session: g.config.Terms.hash()}, nil)
 	switch {
 	case hasCode(err, protocol.StateFull): // Requests that add nothing can still be served.
@@ -100,53 +85,4 @@ func (g *Gateway) storeTerms(ctx context.Context, kind string) error {
 		return errOtherTerms
 	}
 	return err
-}
-
-// startsAfterARollback reports whether the gateway is starting, and its terms were the last to be claimed, under earlier rules.
-func (g *Gateway) startsAfterARollback(ctx context.Context) bool {
-	if g.agreed {
-		return false
-	}
-	last, err := g.latestClaim(ctx)
-	if err != nil {
-		return false
-	}
-	_, err = last.Description().Find(method).Args.Marshal(nil, &tariff.CreditRequest{IMSI: "0"}) // which those lack
-	return err != nil
-}
-
-// latestClaim returns it if it is of the gateway's own terms. If there is none, the error has the code DeadlinePassed.
-func (g *Gateway) latestClaim(ctx context.Context) (last client.Answer, err error) {
-	now := g.cluster.Now().Truncate(termsPeriod)
-	for age := -termsPeriod; age <= receiptLife; age += termsPeriod {
-		if last, err = g.claim(ctx, now.Add(-age), longPast); !hasCode(err, protocol.DeadlinePassed) {
-			break
-		}
-	}
-	return last, err
-}
-
-func (g *Gateway) claimTerms(ctx context.Context) error {
-	if !g.agreed { // After an outage nobody holds this minute.
-		if _, err := g.latestClaim(ctx); err != nil && !hasCode(err, protocol.DeadlinePassed) {
-			return err
-		}
-	}
-	now := g.cluster.Now().Truncate(termsPeriod)
-	_, err := g.claim(ctx, now, time.Time{})
-	if err == nil {
-		_, err = g.claim(ctx, now.Add(termsPeriod), time.Time{})
-	}
-	return err
-}
-
-func (g *Gateway) claim(ctx context.Context, period, deadline time.Time) (client.Answer, error) {
-	read, err := g.cluster.Do(ctx, client.Command{
-		Method: "balance", Args: tariff.Lookup{Account: fmt.Sprintf("terms:%x", g.config.Terms.hash())},
-		ID: client.KeyID(fmt.Sprint("gy/terms/", period.Unix())), Deadline: deadline, Lifetime: receiptLife,
-	})
-	if hasCode(err, protocol.IDReused) {
-		err = errOtherTerms
-	}
-	return read, err
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,31 +36,10 @@ func v1OfRelease130(t *testing.T) string {
 	return filepath.Join(source, "examples", "lanterna", "v1")
 }
 
-func TestTheTermsOutlastAShortOutageUnderRelease130sRules(t *testing.T) {
+func TestAGatewayDoesNotStartOnTheRulesOfRelease130(t *testing.T) {
 	t.Parallel()
-	refusesOtherTermsAfter(t, v1OfRelease130(t), 4*time.Minute)
-}
-
-// Two ledgers stand for one, under the earlier rules and after the return from them.
-func TestTermsThatChangedDuringARollbackReplaceTheStoredOnesOnce(t *testing.T) {
-	t.Parallel()
-	during, after := newSiteOn(t, v1OfRelease130(t), release.Highest, 0), newSite(t, release.Highest, 0)
-	must(t, after.gateway.CheckTerms(t.Context()))
-	changed := during.gateway
-	must(t, changed.CheckTerms(t.Context()))
-	changed.config.Terms.Home, changed.config.NewTerms = []string{"310"}, true
-	must(t, changed.CheckTerms(t.Context()))
-	if err := changed.compareTerms(t.Context(), false); err != errOtherTerms {
-		t.Errorf("while the claims of the old terms last, the gateway got %v", err)
-	}
-
-	changed.cluster = after.cluster
-	must(t, changed.compareTerms(t.Context(), false))
-	if err := after.gateway.CheckTerms(t.Context()); !errors.Is(err, errOtherTerms) {
-		t.Errorf("the replaced terms got %v", err)
-	}
-	must(t, after.gateway.compareTerms(t.Context(), true))
-	if err := changed.compareTerms(t.Context(), false); err != errOtherTerms {
-		t.Errorf("after another change, the gateway got %v", err)
+	g := newSiteOn(t, v1OfRelease130(t), release.Highest, 0).gateway
+	if err := g.Check(t.Context()); err == nil || !strings.Contains(err.Error(), "first upgrade to the rules of release 1.4.0") {
+		t.Errorf("it got %v", err)
 	}
 }

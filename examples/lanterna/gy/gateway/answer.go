@@ -19,7 +19,6 @@ const (
 	badUnits        = "bad_units"         // an absurd or unclear amount, or an event's lack of one
 	ambiguousQuota  = "ambiguous_quota"   // an event has units beside its groups; the rules give this reason too
 	tooManyServices = "too_many_services" // the request has more than the rules can grant to
-	noSIMs          = "no_sims"           // the rules cannot find the account of a report
 	grantExpired    = "grant_expired"     // the answer is older than its grant could be
 )
 
@@ -41,7 +40,6 @@ var results = map[string]uint32{
 	"session_closed":        diam.UnknownSessionID,
 	"unknown_service":       credit.RatingFailed,
 	ambiguousQuota:          credit.RatingFailed,
-	noSIMs:                  diam.TooBusy,
 	noUnit:                  credit.RatingFailed,
 	otherUnit:               credit.RatingFailed,
 	badUnits:                credit.RatingFailed,
@@ -63,13 +61,8 @@ func shorten(reply *tariff.Credit, age time.Duration) {
 
 // reasonOf corrects a decline whose result would tell the peer to forget usage that may never have been charged.
 func reasonOf(r *credit.Request, ran *client.Answer) string {
-	switch {
-	case ran.Reason == "repeated" && ran.Time.Before(time.Unix(int64(r.Made), 0).Add(receiptLife)):
+	if ran.Reason == "repeated" && ran.Time.Before(time.Unix(int64(r.Made), 0).Add(receiptLife)) {
 		return "too_late" // So new a copy would have found its receipt.
-	case ran.Reason == "unknown_account" && r.Subscriber == "" && (r.Kind == credit.Update || r.Kind == credit.Termination):
-		if _, resolves := ran.Description().Table("sim"); !resolves { // They may have replaced those that opened its session.
-			return noSIMs
-		}
 	}
 	return ran.Reason
 }

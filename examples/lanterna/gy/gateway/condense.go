@@ -35,7 +35,7 @@ func (c *call) condense(r *credit.Request) {
 	c.sum()
 }
 
-// groupsToSum chooses as few rating groups as will do, since the rules decline a sum of services that have grants of their own.
+// groupsToSum chooses as few rating groups as will do, since a sum ends no grant, and does not say which it has used.
 func (c *call) groupsToSum() map[uint32]bool {
 	sizes := map[uint32]int{}
 	for _, use := range c.args.Services {

@@ -23,12 +23,13 @@ func TestARequestThatRunsOutOfFuelIsStillChargedOnce(t *testing.T) {
 	for group := range uint32(32) {
 		grants = append(grants, tariff.ServiceUse{Group: group, Service: "data", Want: 1e6})
 	}
-	for i := range uint64(256) { // which fills the account with sessions and grants
+	for i := range uint64(256) { // which fills the account with sessions, grants and events
 		opening := tariff.CreditRequest{Account: "1", Kind: "initial", Session: SessionNumber("wide") + i}
 		if i < 8 {
 			opening.Services = grants
 		}
 		call(method, opening)
+		call(method, tariff.CreditRequest{Account: "1", Kind: "event", Session: opening.Session, Services: grants[:1]})
 		call("usage", tariff.Report{Account: "1", ID: i % 64, Service: "data", Want: 1})
 	}
 

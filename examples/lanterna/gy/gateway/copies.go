@@ -64,31 +64,16 @@ func (x *exchange) chooseLife() (refusal *credit.Answer) {
 	return nil
 }
 
-// plainForm returns a call without the arguments that stored rules of release 1.3.0 lack. That is the call itself if it has none.
-func plainForm(args *tariff.CreditRequest) *tariff.CreditRequest {
-	if args.IMSI == "" && !slices.ContainsFunc(args.Services, func(use tariff.ServiceUse) bool { return use.Others != nil }) {
-		return args
+// otherForms returns the calls that the same request becomes at a gateway with another setting for events.
+func (x *exchange) otherForms() (forms []*tariff.CreditRequest) {
+	if x.request.Kind != credit.Event || x.args.Kept == 0 {
+		return nil
 	}
-	plain := *args
-	plain.IMSI, plain.Services = "", slices.Clone(args.Services)
-	for i := range plain.Services {
-		plain.Services[i].Others = nil
-	}
-	return &plain
-}
-
-// otherForms returns the calls that the same request becomes under other rules, or with another setting for events.
-func (x *exchange) otherForms(tried *tariff.CreditRequest) (forms []*tariff.CreditRequest) {
-	lives := []time.Duration{time.Duration(x.args.Kept) * time.Second}
-	if x.request.Kind == credit.Event && x.args.Kept > 0 {
-		lives = eventLives
-	}
-	for _, args := range slices.Compact([]*tariff.CreditRequest{x.args, plainForm(x.args)}) {
-		for _, life := range lives {
-			form := *args
-			if form.Kept = uint32(life / time.Second); args != tried || form.Kept != tried.Kept {
-				forms = append(forms, &form)
-			}
+	for _, life := range eventLives {
+		form := *x.args
+		form.Kept = uint32(life / time.Second)
+		if form.Kept != x.args.Kept {
+			forms = append(forms, &form)
 		}
 	}
 	return forms
@@ -102,7 +87,7 @@ func (x *exchange) lookFor(forms []*tariff.CreditRequest, reused error) {
 	}
 	x.sent = time.Now()
 	x.cluster.Go(client.Command{Method: method, Args: forms[0], ID: x.id(), Deadline: longPast, Lifetime: receiptLife}, func(ran client.Answer, err error) {
-		if hasCode(err, protocol.IDReused) || hasCode(err, protocol.DeadlinePassed) || hasCode(err, protocol.BadArguments) {
+		if hasCode(err, protocol.IDReused) || hasCode(err, protocol.DeadlinePassed) {
 			x.lookFor(forms[1:], reused)
 		} else {
 			x.done(ran, err)

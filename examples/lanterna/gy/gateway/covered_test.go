@@ -54,8 +54,9 @@ func TestALongUpdateIsChargedOnItsGrant(t *testing.T) {
 	}
 }
 
-func TestALongReportIsChargedOnItsServicesGrantsOrRefused(t *testing.T) {
-	for crowded, result := range map[uint32]uint32{2: diam.Success, 1: diam.UnableToComply} {
+// The other services have no grants. In group 2 the group's covers them, and in group 1 they are excess, whether or not they are added up.
+func TestALongReportIsChargedOnItsServicesGrants(t *testing.T) {
+	for crowded, excess := range map[uint32]int64{2: 0, 1: tariff.MaxServices} {
 		s := newSession(t, credit.IMS, 7_000_000)
 		s.buyTalk()
 		first, seventh := u32(avp.RatingGroup, 1), u32(avp.ServiceIdentifier, 7)
@@ -64,7 +65,7 @@ func TestALongReportIsChargedOnItsServicesGrantsOrRefused(t *testing.T) {
 		for service := range uint32(tariff.MaxServices) {
 			entries = append(entries, entry(u32(avp.RatingGroup, crowded), u32(avp.ServiceIdentifier, 100+service), used(1)))
 		}
-		if got, left := s.send(credit.Update, 1, entries...).Result, s.account().Balance; got != result || left != 1_000_000 {
+		if got, left := s.send(credit.Update, 1, entries...).Result, s.account().Balance; got != diam.Success || left != 1_000_000-excess*1500 {
 			t.Errorf("with many services in group %d, it got %d and left %d", crowded, got, left)
 		}
 	}

@@ -109,7 +109,7 @@ func (c *call) add(s *credit.Service, r rating) placement {
 	}
 	place := len(c.args.Services)
 	c.args.Services = append(c.args.Services, tariff.ServiceUse{Group: s.Group(), Part: s.Part(), Service: services[r.unit].name, Used: r.used, Want: r.want, Others: r.others})
-	// The rules ignore Former. It keeps the arguments the same as those of release 1.2.0's gateway, which may have had a copy.
+	// The rules ignore Former. It keeps the arguments the same as those of release 1.4.0's gateway, which may have had a copy.
 	if former := s.FormerGroup(); former != 0 {
 		if c.args.Former == nil {
 			c.args.Former = make([]uint32, len(c.entries))

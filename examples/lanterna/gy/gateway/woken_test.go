@@ -46,7 +46,7 @@ func TestACommandInDoubtIsNotRunAgainAfterItsReceiptHasGone(t *testing.T) {
 	s.text(credit.Termination, "report", made)
 	s.advance(10 * time.Minute)
 	s.handle = func(peer *diameter.Conn, m *diameter.Message) {
-		x := &exchange{Gateway: s.gateway, peer: peer, message: m, arrived: time.Now().Add(-10 * time.Minute), horizon: made.Add(resendFor), inDoubt: true}
+		x := &exchange{Gateway: s.gateway, peer: peer, message: m, arrived: time.Now().Add(-10 * time.Minute), firstSent: made, inDoubt: true}
 		x.request, _ = credit.ReadRequest(m)
 		x.call, _ = s.gateway.config.Terms.callOf(&x.request)
 		x.chooseLife()
