@@ -74,8 +74,8 @@ func (s *Server) checkDeadline(c *api.Command) *api.Refusal {
 	if api.Time(c.Deadline).Sub(s.backend.Now()) <= furthest {
 		return nil
 	}
-	return refuse(protocol.DeadlineTooFar, "Idempotency-Deadline is over %v away, which is the key's lifetime and a minute, so a late copy could run twice. "+
-		"Send Idempotency-First-Sent too, or choose an earlier deadline or a longer Idempotency-Lifetime", furthest)
+	return refuse(protocol.DeadlineTooFar, "Idempotency-Deadline is over %v away, which is the key's lifetime and a minute, "+
+		"so a late copy could run twice. Send Idempotency-First-Sent too, or choose an earlier deadline or a longer lifetime", furthest)
 }
 
 // emptyKey is the id that a caller sends whose variable is not set. All its calls would share one receipt.
@@ -87,7 +87,8 @@ func identify(command *machine.Command, c *api.Command) *api.Refusal {
 		return nil
 	}
 	if len(c.Id) != len(command.ID) || machine.ID(c.Id) == (machine.ID{}) {
-		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero, and a deadline, a lifetime, a time of first sending or a sequence needs one", len(command.ID))
+		return refuse(api.CodeBadRequest,
+			"an id is %d bytes, not all of them zero, and a deadline, a lifetime, a time of first sending or a sequence needs one", len(command.ID))
 	}
 	if machine.ID(c.Id) == emptyKey {
 		return refuse(api.CodeBadRequest, "the idempotency key is empty; give each command a key of its own")

@@ -15,6 +15,7 @@
 
 **Long headers.** Raising the framer's limit only moves the edge, and each connection could then hold that much with nobody charged for it. Answering the other calls before closing would stall them on windows that are no longer read.
 So package h2 now joins a block's fragments itself, charges for them, and decodes all of the block while it keeps only the first 16 KiB. The tables stay in step, and only that request gets 431. The price is 25 lines that check the fields, as the framer did.
+My first form of that held an unfinished block until the connection had idled. `FuzzFrames` found it in two seconds, and a block now has the time limit of a request.
 
 **Half-closed connections.** Over HTTP/1, a request now outlasts the end of its input. So one whose client has really gone runs to its own time limit, as a plain call always has, and a feed ends at its next writes.
 Over HTTP/2, the end of the input still ends the connection, as it does at Go's server. No client can go on there without sending.

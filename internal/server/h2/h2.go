@@ -188,9 +188,10 @@ type connection struct {
 	requests map[uint32]*Request
 	latest   uint32 // the highest stream that the client has opened
 	usedAt   time.Time
-	leaving  bool // no new request is taken
-	broken   bool // nor is any finished
-	ended    bool // the writer has gone
+	joining  time.Time // when a block of headers began, until it ends
+	leaving  bool      // no new request is taken
+	broken   bool      // nor is any finished
+	ended    bool      // the writer has gone
 
 	ready, stalled []*Request // for their responders, and for the client's windows
 	window         int64      // the connection's

@@ -64,6 +64,13 @@ func (c *connection) read() {
 func (c *connection) process(frame http2.Frame, err error) (whole *Request, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	switch frame.(type) {
+	case *http2.HeadersFrame:
+		c.joining = time.Now()
+	case *http2.ContinuationFrame:
+	default:
+		c.joining = time.Time{}
+	}
 	if err == nil {
 		whole, err = c.processFrame(frame)
 	}

@@ -104,6 +104,9 @@ func (c *connection) enforceTimes(now time.Time) {
 	} else if now.Sub(c.usedAt) > c.IdleWithin {
 		c.goAway(http2.ErrCodeNo)
 	}
+	if !c.joining.IsZero() && now.Sub(c.joining) > c.RequestWithin { // No other frame may come meanwhile.
+		c.goAway(http2.ErrCodeNo)
+	}
 	for id, r := range c.requests {
 		if waited := now.Sub(r.since); r.stage == gathering && waited > c.RequestWithin {
 			r.stage, r.late = serving, true
