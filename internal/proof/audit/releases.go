@@ -95,6 +95,9 @@ func (a *audit) raiseUnder(fault hardship) {
 	if behind := a.unready(func(s status.Status) bool { return s.Level == nextLevel }); len(behind) > 0 {
 		a.fail("format", "%v lack the level that was raised", names(behind))
 	}
+	if !eventually(patience, func() bool { return errorOf(a.operator.Trust(context.Background(), "caller")) == nil }) {
+		a.fail("probation", "the caller cannot be trusted after the raise")
+	}
 }
 
 // cross takes the cluster and its archivers from the last release to the next level, through rewrites and every hardship.

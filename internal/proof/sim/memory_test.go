@@ -91,7 +91,7 @@ func TestADiskThatOthersHaveCrowdedStillTakesAModule(t *testing.T) {
 }
 
 func TestTheGuardsCountAProbationsShadow(t *testing.T) {
-	inClub(t, func(c club) {
+	inClubFrom(t, 1, 5, func(c club) {
 		c.mountVolumes()[c.leader()] = volume{total: 1 << 40}
 		c.activate(dear, machine.Command{Probation: protocol.UsualTerms})
 		beside := func() int64 {
