@@ -115,6 +115,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [gRPC streams and HTTP](client-protocol.md): both on one port.
 - [HTTP at full rate](http.md): JSON over HTTP/2, why we left net/http for calls, cheap refusals, and the callers of a replica that lags.
 - [Loading a file exactly once](batches.md): one sequence number in place of millions of receipts.
+- [Clients for Python, TypeScript and Java](generated-clients.md): keys that carry their time, unknown across tries, and what each call costs.
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [Format levels](format-levels.md): one number in the state, why packets carry it too, and what the fixtures hold.
 - [Old levels are read, and not served](old-levels-are-read-and-not-served.md): a cluster raises itself, and the code for old programs goes.

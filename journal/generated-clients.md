@@ -71,4 +71,6 @@ Python's large calls are left as they are. Generating a function for each struct
 Each language has a driver that obeys one line at a time, and the tests in Go hold all the expectations that the languages share. The three run at once on one cluster, so each fault is paid for once.
 The fault test first failed in Java, with a feed that was too long. The fault was the test's: it had one driver write again before it had told the others where to stop reading.
 
+We planted faults to see the suite fail: a new key for a resend, doubt forgotten between tries and between calls, an unsent request taken for sent, a feed resumed one index early and one late, and a backslash left in a Java comment. It caught each.
+
 Debian's Checkstyle cannot parse Java 17, so it checks only the layout, and `javac -Xlint:all -Xdoclint -Werror` checks the code.

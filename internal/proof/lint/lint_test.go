@@ -25,7 +25,7 @@ var layers = []string{
 	"api", "internal/framed", "client", "internal/kafka",
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server/neighbour", "internal/server/readers", "internal/server",
 	"internal/archive/store", "internal/archive", "internal/export",
-	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
+	"internal/clients", "internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
 	"examples", "workloads", "internal/proof/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/changing", "cmd/rulebook/archiving",
 	"cmd/rulebook/exporting", "cmd/rulebook/pacing", "cmd/rulebook/overriding", "cmd/rulebook/rehearsing", "cmd/rulebook/moving", "cmd/rulebook/starting", "cmd/rulebook/operating", "cmd/rulebook/long", "examples/lanterna/gy",
 	"internal/proof/levels", "internal/proof/replay", "internal/proof/audit/steps", "internal/proof/sim", "internal/proof/rig", "internal/proof/drill", "internal/proof/trials", "cmd/drill",
@@ -260,6 +260,7 @@ func filesAreDurable(files []file) (faults []string) {
 		"internal/node/feed.go",      // a cache, which is checked when it is read
 		"internal/node/witness",      // which must not outlast the power
 		"internal/cli/supervisor.go", // the logs of dev's replicas
+		"internal/clients/write.go",  // folders of source, which others may read too
 		"internal/cli/project",       // a draft, which is synced as a whole
 	}
 	for _, f := range files {
