@@ -15,7 +15,8 @@ func afterALongBacklog(t *testing.T) (n *network, ran []tariff.CreditRequest, se
 	return n, ran, second
 }
 
-// runALongBacklog runs an event before an outage, one in the middle of it, and then 400 that were stored. It returns those, and one of another node's.
+// runALongBacklog runs an event before an outage, one in the middle of it, and then 400 that were stored.
+// It returns those, and one of another node's.
 func (n *network) runALongBacklog() (ran []tariff.CreditRequest, second tariff.CreditRequest) {
 	second = n.request("event", 999, 0, oneText)
 	second.Made++

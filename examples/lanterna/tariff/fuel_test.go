@@ -196,7 +196,8 @@ func (c trial) buyBundles(book *sdktest.Book) {
 	}
 }
 
-// fill gives account 1, or each of these, all the sessions and events that it may have. Its sessions hold all the grants that they may, but session 0 may have fewer.
+// fill gives account 1, or each of these, all the sessions and events that it may have.
+// Its sessions hold all the grants that they may, but session 0 may have fewer.
 func (c trial) fill(book *sdktest.Book, accounts ...string) {
 	if len(accounts) == 0 {
 		accounts = []string{"1"}

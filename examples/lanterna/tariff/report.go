@@ -158,7 +158,8 @@ func (w *drawing) drawFromPool(pool set, lack, size int64) int64 {
 	return lack
 }
 
-// drawFrom bills as much of a usage as one grant covers, and returns that much. A kilobyte is paid for at its first octet, and the grant keeps its rest.
+// drawFrom bills as much of a usage as one grant covers, and returns that much.
+// A kilobyte is paid for at its first octet, and the grant keeps its rest.
 func (w *drawing) drawFrom(one set, used, size int64) (covered int64) {
 	g := w.at(one)
 	covered = min(used, g.cover(size))
