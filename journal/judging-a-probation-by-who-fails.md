@@ -67,3 +67,10 @@ So a small fault is caught less often, 67% against 78%. The runs differ in lengt
 
 `TestNoUntrustedCallerDecidesAProbation` is a seeded search. One caller sends bursts of bad input, newly failing calls, declines, spoilt rows, timers and good calls, before and after the upgrade, also behind a rewrite or an unproven version.
 Each past is run again on four workers, amid rewinds and restores, and must end with the same digest.
+At level 6 it passes 400 seeds. At level 5, 8 of the first 40 fail: four roll back sound rules, and four keep faulty ones.
+
+## What it costs
+
+A trusted caller's bad input on a row that it has just written now rolls back sound rules, where the shadow mostly excused it. The stress test's case of an upgrade that waits for the compiler after an unclear probation did just that,
+so it no longer reaches a version that has failed and stayed. `TestNoCommandRunsAModuleThatWasNotNeededInTime` holds that case.
+We could spare such calls if the proven rules also fail them on blank rows. But that would spare every spoilt row in rules that fail on a blank one, as [level 5 found](a-shadow-for-probation.md).

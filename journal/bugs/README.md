@@ -679,3 +679,4 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`upgrade --yes` accepted a final rewrite that emptied a field](yes-accepts-a-final-rewrite-that-empties-a-field.md)
 - [Where the old rows did not fit, `upgrade --yes` accepted a rewrite that garbled a field](yes-accepts-a-final-rewrite-that-garbles-a-field.md)
 - [Arguments full of zeros held up the log](zeros-hold-up-the-log.md)
+- [One caller's bad input rolled back the version that followed a rewrite](bad-input-after-a-rewrite-rolls-back-sound-prices.md)
