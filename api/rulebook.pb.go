@@ -150,6 +150,8 @@ const (
 	OutletKind_OUTLET_KIND_TOPIC OutletKind = 3
 	// The names that export a topic, with commas between them. It needs an operator, and format level 6.
 	OutletKind_OUTLET_KIND_EXPORTERS OutletKind = 4
+	// The moment from which archives must be signed, in JSON. Any member may read it, as the replica has it, and none may write it.
+	OutletKind_OUTLET_KIND_SIGNED_FROM OutletKind = 5
 )
 
 // Enum value maps for OutletKind.
@@ -160,6 +162,7 @@ var (
 		2: "OUTLET_KIND_RETIRED_ARCHIVE",
 		3: "OUTLET_KIND_TOPIC",
 		4: "OUTLET_KIND_EXPORTERS",
+		5: "OUTLET_KIND_SIGNED_FROM",
 	}
 	OutletKind_value = map[string]int32{
 		"OUTLET_KIND_UNSPECIFIED":     0,
@@ -167,6 +170,7 @@ var (
 		"OUTLET_KIND_RETIRED_ARCHIVE": 2,
 		"OUTLET_KIND_TOPIC":           3,
 		"OUTLET_KIND_EXPORTERS":       4,
+		"OUTLET_KIND_SIGNED_FROM":     5,
 	}
 )
 
@@ -6727,14 +6731,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
 	"\rACTION_RESUME\x10\x03\x12\x17\n" +
 	"\x13ACTION_PAUSE_TIMERS\x10\x04\x12\x18\n" +
-	"\x14ACTION_RESUME_TIMERS\x10\x05*\x95\x01\n" +
+	"\x14ACTION_RESUME_TIMERS\x10\x05*\xb2\x01\n" +
 	"\n" +
 	"OutletKind\x12\x1b\n" +
 	"\x17OUTLET_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13OUTLET_KIND_ARCHIVE\x10\x01\x12\x1f\n" +
 	"\x1bOUTLET_KIND_RETIRED_ARCHIVE\x10\x02\x12\x15\n" +
 	"\x11OUTLET_KIND_TOPIC\x10\x03\x12\x19\n" +
-	"\x15OUTLET_KIND_EXPORTERS\x10\x042\x90\x15\n" +
+	"\x15OUTLET_KIND_EXPORTERS\x10\x04\x12\x1b\n" +
+	"\x17OUTLET_KIND_SIGNED_FROM\x10\x052\x90\x15\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +

@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"strings"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 )
 
 // The cluster remembers the archives and Kafka topics that it is copied to.
@@ -26,6 +29,19 @@ func (c *Client) FindArchive(ctx context.Context, replica, place string) (found 
 	var reply *api.OutletReply
 	err = c.askOnce(ctx, replica, outletRequest(api.OutletKind_OUTLET_KIND_ARCHIVE, place, nil, &reply))
 	return reply.GetFound(), err
+}
+
+// SignedFrom returns the moment from which the cluster's archives must be signed, or nil if a replica knows of none yet.
+func (c *Client) SignedFrom(ctx context.Context) (from *protocol.Moment, _ error) {
+	reply, err := c.outlet(ctx, api.OutletKind_OUTLET_KIND_SIGNED_FROM, "", nil)
+	refusal, _ := errors.AsType[*Error](err)
+	if isOfLevel5 := refusal != nil && (refusal.Code == api.CodeBadRequest || refusal.Code == api.CodeForbidden); isOfLevel5 {
+		return nil, nil // Release 1.4.0 does not know the question.
+	} else if err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal([]byte(reply.Note), &from)
+	return from, err
 }
 
 // NoteTopic replaces what these credentials have noted of a topic.

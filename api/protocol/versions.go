@@ -95,3 +95,10 @@ type Probation struct {
 func NoWayBack(active uint32, reason string) string {
 	return fmt.Sprintf("neither a failed probation nor a rollback could bring back version %d, since that would be refused as an upgrade (%s)", active, reason)
 }
+
+// A Moment is a place in a cluster's log.
+type Moment struct {
+	Index   uint64 `json:"index"`
+	Time    int64  `json:"time"`    // as logged, in nanoseconds
+	Version uint32 `json:"version"` // that was active
+}

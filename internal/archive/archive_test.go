@@ -41,7 +41,11 @@ type ledger struct {
 }
 
 func newLedger(t *testing.T, sites ...string) *ledger {
-	l := &ledger{Cluster: servertest.Start(t, true, sites...), dir: t.TempDir()}
+	return ledgerOf(t, servertest.Start(t, true, sites...))
+}
+
+func ledgerOf(t *testing.T, c *servertest.Cluster) *ledger {
+	l := &ledger{Cluster: c, dir: t.TempDir()}
 	config, err := client.Load(filepath.Join(l.Dir, "operator"))
 	must(t, err)
 	l.config = config
@@ -130,7 +134,11 @@ func wantSound(t *testing.T, dir string, through uint64) *Verdict {
 }
 
 func stateAt(t *testing.T, dir string, until node.Until) (*State, error) {
-	state, err := open(t, dir).Load(t.Context(), until)
+	return restoreFrom(t, open(t, dir), until)
+}
+
+func restoreFrom(t *testing.T, a *Archive, until node.Until) (*State, error) {
+	state, err := a.Load(t.Context(), until)
 	if err != nil {
 		return nil, err
 	}
@@ -201,7 +209,7 @@ func TestEveryFlawIsNamed(t *testing.T) {
 		"an empty segment":               {second, []byte{}, Damaged, false},
 		"a segment cut short":            {second, read(l, second)[:100], Damaged, false},
 		"another cluster's segment":      {second, read(stranger, second), Foreign, false},
-		"another archive's segment":      {second, rival.encode(), Foreign, false},
+		"another archive's segment":      {second, encoded(rival), Foreign, false},
 		"a segment out of place":         {second, read(l, segmentName(3)), Foreign, false},
 		"a damaged snapshot":             {own, flipped(read(l, own)), Damaged, false},
 		"another state in a snapshot":    {own, read(stranger, foreign), Foreign, false},
@@ -269,7 +277,7 @@ func TestEveryFlawIsNamed(t *testing.T) {
 					next.batches[i].Data, forged = wire.AppendParcel(wire.AppendBatchHeader(nil, b.Time+1, b.Seal), 1, 1, commands), true
 				}
 			}
-			if _, err := state.run(next, node.End, nil); errors.Is(err, node.ErrDiffers) {
+			if _, err := state.run(t.Context(), next, node.End, nil); errors.Is(err, node.ErrDiffers) {
 				return
 			}
 		}
@@ -535,4 +543,10 @@ func TestOnlyAbandonedUploadsAreRemoved(t *testing.T) {
 			t.Errorf("has %s: %v, %v", name, there, err)
 		}
 	}
+}
+
+// encoded returns a segment's bytes, with no signature.
+func encoded(s *segment) []byte {
+	data, _ := s.encode(nil) // Only signing can fail.
+	return data
 }

@@ -41,7 +41,11 @@ func (s *shipper) open(ctx context.Context) (*Archive, error) {
 	case !remembered && !slices.ContainsFunc(best, takesReports):
 		return nil, refusal{fmt.Errorf("no replica would keep the log for %s, or raise an alarm for it: %s", s.Store, best[0].NoRoom)}
 	}
-	return claim(ctx, s.Store, best[0].Cluster)
+	archive, err := claim(ctx, s.Store, best[0].Cluster)
+	if err == nil && s.Cluster.Credentials != nil {
+		archive.CheckSignatures(s.Cluster.Credentials, s.askSignedFrom)
+	}
+	return archive, err
 }
 
 func takesReports(r source) bool { return !strings.HasSuffix(r.NoRoom, protocol.TooManyArchives) }

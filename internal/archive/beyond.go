@@ -70,7 +70,7 @@ func (r *Rest) Run(ctx context.Context, replay *node.Replay, emit node.Emit) (*F
 		if err = failure; err == nil && next.History != r.first.History {
 			return r.flaw, nil
 		} else if err == nil {
-			_, err = state.run(next, node.End, emit)
+			_, err = state.run(ctx, next, node.End, emit)
 		}
 		if err != nil {
 			err = r.archive.unlessPruned(ctx, r.first.Number, err)

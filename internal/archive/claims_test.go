@@ -72,7 +72,7 @@ func TestAnArchiveClaimsOnlyWhatReplays(t *testing.T) {
 			spoilt = cmp.Or(spoilt, s.Index)
 		}
 		s.Previous = previous
-		must(t, os.WriteFile(filepath.Join(l.dir, s.name()), s.encode(), 0o600))
+		must(t, os.WriteFile(filepath.Join(l.dir, s.name()), encoded(s), 0o600))
 		previous = s.sum
 	}
 	v := verify(t, l.dir)
@@ -189,7 +189,7 @@ func TestASegmentAmongThePrunedIsNoFlaw(t *testing.T) {
 	must(t, err)
 	stray.Time++
 	must(t, fast.save(t.Context(), a, last))
-	must(t, a.store.Create(t.Context(), stray.name(), stray.encode()))
+	must(t, a.store.Create(t.Context(), stray.name(), encoded(stray)))
 
 	f, flawed := errors.AsType[*Flaw](paused.advance(t.Context(), a, last))
 	if !flawed {

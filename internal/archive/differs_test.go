@@ -14,15 +14,21 @@ import (
 	"example.com/rulebook/internal/server/servertest"
 )
 
+// spoilSeal leaves a segment as an archiver would have signed it, had the cluster's results been others.
+func (l *ledger) spoilSeal(t *testing.T, number uint64) {
+	s, err := open(t, l.dir).segment(t.Context(), number)
+	must(t, err)
+	s.Seal.Hash[0] ^= 1
+	data, err := s.encode(l.config.Credentials)
+	must(t, errors.Join(err, os.WriteFile(filepath.Join(l.dir, s.name()), data, 0o600)))
+}
+
 // Nobody calls, and the replicas write no snapshot unasked, so only the archiver can get the archive past such a place.
 func TestAQuietArchiveGetsPastResultsThatDiffer(t *testing.T) {
 	t.Parallel()
 	l := newLedger(t, "a")
 	indexes, last := l.archived(t, 2)
-	s, err := open(t, l.dir).segment(t.Context(), last)
-	must(t, err)
-	s.Seal.Hash[0] ^= 1
-	must(t, os.WriteFile(filepath.Join(l.dir, s.name()), s.encode(), 0o600))
+	l.spoilSeal(t, last)
 
 	l.archive(t, folder(t, l.dir), 1000000*time.Hour, time.Hour)()
 	if _, err := stateAt(t, l.dir, node.End); err != nil {
@@ -55,10 +61,7 @@ func TestAnArchiverWhoseStoreIsDownStopsPinging(t *testing.T) {
 	l := newLedger(t, "a")
 	_, last := l.archived(t, 2)
 	l.client.Close() // which would ping too
-	s, err := open(t, l.dir).segment(t.Context(), last)
-	must(t, err)
-	s.Seal.Hash[0] ^= 1
-	must(t, os.WriteFile(filepath.Join(l.dir, s.name()), s.encode(), 0o600))
+	l.spoilSeal(t, last)
 
 	down := &refusing{Store: folder(t, l.dir)}
 	ctx, stop := context.WithCancel(t.Context())

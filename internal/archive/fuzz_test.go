@@ -19,7 +19,7 @@ import (
 func FuzzSegment(f *testing.F) {
 	batch := wire.AppendParcel(wire.AppendBatchHeader(nil, 1, wire.Seal{}), 1, 1, wire.AppendSized(nil, []byte("command")))
 	after := consensus.Position{Term: 1, Index: 7}
-	seed := (&segment{header: header{Cluster: "c", Number: 1, After: after}, batches: []consensus.Batch{{Position: after, Data: batch}}}).encode()
+	seed := encoded(&segment{header: header{Cluster: "c", Number: 1, After: after}, batches: []consensus.Batch{{Position: after, Data: batch}}})
 	f.Add(seed[:len(seed)-sha256.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		sum := sha256.Sum256(body)
@@ -27,7 +27,7 @@ func FuzzSegment(f *testing.F) {
 		if s == nil {
 			return
 		}
-		if again := decodeSegment(s.encode()); !reflect.DeepEqual(again, s) {
+		if again := decodeSegment(encoded(s)); !reflect.DeepEqual(again, s) {
 			t.Fatalf("%+v came back as %+v", s, again)
 		}
 		if next := s.next(); next.After.Index-s.After.Index != uint64(len(s.batches)) {

@@ -13,7 +13,7 @@ func TestVerifyChecksTheLinksBeyondAFlaw(t *testing.T) {
 	rival := log[2]
 	rival.Previous = rival.sum
 	must(t, os.Truncate(filepath.Join(l.dir, log[0].name()), 100))
-	must(t, os.WriteFile(filepath.Join(l.dir, rival.name()), rival.encode(), 0o600))
+	must(t, os.WriteFile(filepath.Join(l.dir, rival.name()), encoded(rival), 0o600))
 	if flaws := verify(t, l.dir).Flaws; len(flaws) != 2 || flaws[1].Kind != Foreign || flaws[1].Object != rival.name() {
 		t.Errorf("verify found %v", flaws)
 	}

@@ -84,10 +84,10 @@ func TestAnIdleArchiverFollowsALastSegmentThatWasWrittenAgain(t *testing.T) {
 	a, err := claim(ctx, folder(t, l.dir), l.File.ID)
 	must(t, err)
 	tail := &segment{header: header{Cluster: a.cluster, Number: 1}}
-	must(t, a.store.Create(ctx, tail.name(), tail.encode()))
+	must(t, a.store.Create(ctx, tail.name(), encoded(tail)))
 	again := *tail
 	again.Time++
-	must(t, a.store.Upload(ctx, again.name(), bytes.NewReader(again.encode())))
+	must(t, a.store.Upload(ctx, again.name(), bytes.NewReader(encoded(&again))))
 
 	s := &shipper{archiver: &archiver{Config: l.configFor(t, a.store, 0, 0), archive: a}, tail: tail, tailAt: time.Now().Add(-staleAfter), draft: tail.next()}
 	must(t, s.save(ctx))
@@ -102,7 +102,7 @@ func TestARunningArchiverGoesOnPastADamagedLastSegment(t *testing.T) {
 	a, err := claim(ctx, folder(t, l.dir), l.File.ID)
 	must(t, err)
 	tail := &segment{header: header{Cluster: a.cluster, Number: 1}}
-	must(t, a.store.Create(ctx, tail.name(), tail.encode()[1:]))
+	must(t, a.store.Create(ctx, tail.name(), encoded(tail)[1:]))
 
 	s := &shipper{archiver: &archiver{Config: l.configFor(t, a.store, 0, 0), archive: a}, tail: tail, tailAt: time.Now().Add(-staleAfter), draft: tail.next()}
 	must(t, s.save(ctx))

@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"slices"
+
+	"example.com/rulebook/api/protocol"
 )
 
 // From format level 5 on, the cluster's state has each archive's place, so that it matters not which replicas answer.
@@ -42,4 +44,19 @@ func (a *archiver) keepNoted(ctx context.Context) {
 	for sleep(ctx, listEvery) == nil {
 		a.note(ctx)
 	}
+}
+
+// askSignedFrom is the archiver's SignedFrom. It signs nothing that rests on what a reader would refuse.
+func (a *archiver) askSignedFrom(ctx context.Context) (*protocol.Moment, error) {
+	best, _, err := a.sources.serving()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingWithin)
+	defer cancel()
+	from, err := best[0].client.SignedFrom(ctx)
+	if err != nil {
+		return nil, waitingFor("word on whether the archive must be signed, which replica %s did not give: %v", best[0].Name, err)
+	}
+	return from, nil
 }

@@ -137,7 +137,7 @@ func (s *State) runThrough(ctx context.Context, index uint64) error {
 			at += uint64(len(parsed.Commands))
 		}
 		part.batches = part.batches[:n]
-		if _, err := s.run(&part, node.End, nil); err != nil || s.Index() == index {
+		if _, err := s.run(ctx, &part, node.End, nil); err != nil || s.Index() == index {
 			return err
 		}
 	}
@@ -216,7 +216,7 @@ func (a *Archive) ConfirmLater(ctx context.Context, after uint64, history string
 	defer state.Close()
 	for next, err := range a.segments(ctx, state.next, e.last) {
 		if err == nil {
-			_, err = state.run(next, node.End, nil)
+			_, err = state.run(ctx, next, node.End, nil)
 		}
 		// A batch's own seal may be an earlier history's. So may one before the segment's end, if release 1.1.0 wrote that.
 		if err != nil || next.History == history && next.Seal.Index != 0 && next.Seal.Index == next.end().Index {

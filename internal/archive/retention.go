@@ -198,6 +198,9 @@ func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Durati
 		if err := a.removeBefore(ctx, dateFolder, dateName(needed, 0), isDateName.MatchString); err != nil {
 			return err
 		}
+		if err := a.removeBefore(ctx, signatureFolder, signatureName(needed, 0, ""), isSignatureName.MatchString); err != nil {
+			return err
+		}
 	}
 	// Each archiver that stops leaves a mark.
 	if err := a.removeBefore(ctx, endFolder, endName(verified.Index), func(name string) bool { return len(name) == len(endName(0)) }); err != nil {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/archive/store"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -32,6 +33,10 @@ type segment struct {
 	header
 	batches []consensus.Batch
 	sum     string // once it has been encoded or decoded
+
+	signature cluster.Signature // once it has been decoded
+	signed    []byte            // what that covers
+	unsigned  bool              // a check has found no signature, and it may lack one
 }
 
 type header struct {
@@ -117,15 +122,19 @@ func (s *segment) enter(history string) {
 	}
 }
 
-func (s *segment) encode() []byte {
-	data, _ := json.Marshal(s.header) // plain data cannot fail
+// encode signs it, unless there are no credentials, as for a dev cluster.
+func (s *segment) encode(signer *cluster.Credentials) (data []byte, err error) {
+	data, _ = json.Marshal(s.header) // plain data cannot fail
 	data = append(data, '\n')
 	for _, b := range s.batches {
 		data = wire.AppendSized(binary.AppendUvarint(data, b.Term), b.Data)
 	}
+	if signer != nil {
+		data, err = sign(signer, data)
+	}
 	sum := sha256.Sum256(data)
 	s.sum = hex.EncodeToString(sum[:])
-	return append(data, sum[:]...)
+	return append(data, sum[:]...), err
 }
 
 // decodeSegment returns one that shares memory with data, or nil if that is damaged.
@@ -135,6 +144,7 @@ func decodeSegment(data []byte) *segment {
 		return nil
 	}
 	s := &segment{sum: hex.EncodeToString(data[end:])}
+	s.signature, s.signed = cutSignature(data[:end])
 	line, rest, _ := bytes.Cut(data[:end], []byte("\n"))
 	r := wire.Reader{Rest: rest, Failed: json.Unmarshal(line, &s.header) != nil}
 	for index := s.After.Index + 1; len(r.Rest) > 0 && !r.Failed; index++ {
@@ -179,16 +189,19 @@ func (a *Archive) readSegment(ctx context.Context, number uint64) (*segment, err
 	} else if err != nil {
 		return nil, readError{err, name}
 	}
-	switch s := decodeSegment(data); {
+	s := decodeSegment(data)
+	switch {
 	case s == nil:
 		return nil, flaw(Damaged, name, "it fails its checksum")
 	case s.Cluster != a.cluster:
 		return nil, flaw(Foreign, name, "it belongs to cluster %s, and the archive to %s", s.Cluster, a.cluster)
 	case s.Number != number:
 		return nil, flaw(Foreign, name, "it is a copy of %s", s.name())
-	default:
-		return s, nil
 	}
+	if err := a.checkSegment(ctx, s); err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
 // segments yields those from first to last, each as segment returns it.

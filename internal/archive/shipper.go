@@ -137,7 +137,7 @@ func (s *shipper) save(ctx context.Context) error {
 		follows, err = s.hasTail(ctx) // or this would leave a hole that the replicas can still fill
 	}
 	if follows {
-		err = s.Store.Create(ctx, s.draft.name(), s.draft.encode())
+		err = s.create(ctx)
 		follows = err == nil
 	}
 	if follows {
@@ -158,6 +158,14 @@ func (s *shipper) save(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+func (s *shipper) create(ctx context.Context) error {
+	data, err := s.draft.encode(s.Cluster.Credentials)
+	if err != nil {
+		return err
+	}
+	return s.Store.Create(ctx, s.draft.name(), data)
 }
 
 // markEnd notes in the store how far the log has reached, and only then removes its earlier mark.

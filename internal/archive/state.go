@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type State struct {
 	next    uint64 // the segment to run, of which it may hold some batches already
 	sum     string // of the one before, if it has run that
 	copied  uint64 // the index of its snapshot, if that came from the cluster
+	// These name its snapshot, and the last segment that it has run, if a check has found no signature there.
+	unsignedSnapshot, unsignedSegment string
 }
 
 // Attested returns the last index up to which the results are known to be the cluster's.
@@ -102,7 +105,7 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 		return nil, err
 	}
 	var replay *node.Replay
-	err = a.readSnapshot(ctx, s.Name(), s, rate, func(file io.Reader) (held Point, err error) {
+	unsigned, err := a.readWhole(ctx, s.Name(), s, rate, func(file io.Reader) (held Point, err error) {
 		if replay != nil {
 			replay.Close()
 		}
@@ -121,6 +124,9 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 		return nil, err
 	}
 	state := &State{Replay: replay, Unplaced: unplaced, archive: a, began: s.Segment, next: s.Segment}
+	if unsigned {
+		state.unsignedSnapshot = s.Name()
+	}
 	if s.Copied {
 		state.copied = s.Index
 	}
@@ -129,10 +135,11 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 
 // check is load for a snapshot that is only to be verified. It keeps no record in memory.
 func (a *Archive) check(ctx context.Context, name string, s Snapshot, rate int64) error {
-	return a.readSnapshot(ctx, name, s, rate, func(file io.Reader) (Point, error) {
+	_, err := a.readWhole(ctx, name, s, rate, func(file io.Reader) (Point, error) {
 		held, _, err := CheckSnapshot(file)
 		return held, err
 	})
+	return err
 }
 
 // CheckSnapshot reads a snapshot's file to its end, and recomputes its digest. It keeps no record in memory.
@@ -197,16 +204,16 @@ func (s *State) Advance(ctx context.Context, until node.Until, emit node.Emit) (
 	}
 	for next, err := range s.archive.segments(ctx, s.next, e.last) {
 		if err == nil {
-			reached, err = s.run(next, until, emit)
+			reached, err = s.run(ctx, next, until, emit)
 		}
 		if err != nil {
 			return false, s.archive.unlessPruned(ctx, s.began, err)
 		}
 		if reached {
-			return true, s.confirm(ctx, e.last)
+			return true, cmp.Or(s.checkResult(ctx, until), s.confirm(ctx, e.last))
 		}
 	}
-	return false, e.checkEnd(s.Index())
+	return false, cmp.Or(s.checkResult(ctx, until), e.checkEnd(s.Index()))
 }
 
 // confirm checks a state that has reached its bound against the first seal that covers it, which comes later in the log.
@@ -240,7 +247,10 @@ func (s *State) confirm(ctx context.Context, last uint64) error {
 }
 
 // run runs the batches of the next segment that the state lacks. If the bound lies between two batches, it may be called again.
-func (s *State) run(next *segment, until node.Until, emit node.Emit) (reached bool, err error) {
+func (s *State) run(ctx context.Context, next *segment, until node.Until, emit node.Emit) (reached bool, err error) {
+	if err := s.admit(ctx, next, until); err != nil {
+		return false, err
+	}
 	at := s.Position()
 	s.History, s.MayBeOverridden = next.History, consensus.EraOf(next.end().Term) != 0 || cluster.IsRestored(next.Cluster)
 	switch {
@@ -258,6 +268,10 @@ func (s *State) run(next *segment, until node.Until, emit node.Emit) (reached bo
 		if err != nil {
 			return false, fmt.Errorf("replaying %s: %w", next.name(), err)
 		}
+	}
+	s.unsignedSegment = ""
+	if next.unsigned {
+		s.unsignedSegment = next.name()
 	}
 	if !reached {
 		s.next, s.sum = next.Number+1, next.sum

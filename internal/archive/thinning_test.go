@@ -78,7 +78,7 @@ func TestThinningLeavesTheSnapshotBeyondAFlaw(t *testing.T) {
 		"a missing segment": {func(s *unreadable) error { return s.Remove(t.Context(), early) }, 4},
 		"a damaged segment": {func(s *unreadable) error { return os.Truncate(filepath.Join(s.String(), early), 100) }, 4},
 		"another archive's segment": {func(s *unreadable) error {
-			return os.WriteFile(filepath.Join(s.String(), early), rival.encode(), 0o600)
+			return os.WriteFile(filepath.Join(s.String(), early), encoded(&rival), 0o600)
 		}, 4},
 		"an unreadable segment":     {func(s *unreadable) error { s.name = early; return nil }, 4},
 		"a damaged oldest snapshot": {func(s *unreadable) error { return os.Truncate(filepath.Join(s.String(), oldest), 1000) }, 4},

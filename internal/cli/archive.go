@@ -166,17 +166,18 @@ func noteRetirement(ctx context.Context, config client.Config, place string) (no
 type verifyCommand struct {
 	Archive string         `arg:"" help:"A folder, or s3://BUCKET/PREFIX."`
 	Last    *time.Duration `placeholder:"TIME" help:"Verify only this much before the newest snapshot, and all after it."`
+	archiveCredentials
 }
 
 func (*verifyCommand) Help() string {
-	return `It loads the oldest snapshot and replays the whole log, which takes as much memory as a replica. It compares the results with those that the voters attested, and the state's digest with each later snapshot's. It lists the ranges that can be restored, names everything that is missing, damaged or foreign, and fails if anything is. It changes nothing, and needs no cluster.
+	return `It loads the oldest snapshot and replays the whole log, which takes as much memory as a replica. It compares the results with those that the voters attested, and the state's digest with each later snapshot's. It lists the ranges that can be restored, names everything that is missing, damaged, foreign or unsigned, and fails if anything is. With the cluster's credentials it checks the archiver's signatures too. It changes nothing, and needs no cluster.
 
 	rulebook verify /mnt/archive
 	rulebook verify s3://ledger/prod --last 1h`
 }
 
 func (c *verifyCommand) Run(ctx context.Context, out *output) error {
-	a, err := openArchive(ctx, c.Archive)
+	a, err := c.checker(out).open(ctx, c.Archive)
 	if err != nil {
 		return err
 	}
@@ -193,6 +194,11 @@ func (c *verifyCommand) Run(ctx context.Context, out *output) error {
 			counted(v.Segments, "segment"), counted(uint64(v.Snapshots), "snapshot"), v.Cluster, counted(uint64(v.Compared), "snapshot"))
 		for _, s := range v.Stretches {
 			fmt.Fprintf(w, "It can be restored from\t%s,\n\tto %s, with digest %s.\n", pointText(s.First), pointText(s.Last), s.Last.Digest)
+		}
+		if v.Signed {
+			fmt.Fprintln(w, "Its last state rests only on what the cluster's archivers have signed.")
+		} else if len(v.Flaws) == 0 {
+			fmt.Fprintln(w, "Nothing shows that it is not forged. That takes an archiver's signatures, and the cluster's --credentials.")
 		}
 		for _, flaw := range v.Flaws {
 			fmt.Fprintf(w, "FLAW: %v.\n", flaw)

@@ -24,10 +24,11 @@ const partWrites = 1024
 // archivedFeed computes the feed by replaying an archive, or reads a salvaged one. It keeps the replayed state until it is closed,
 // so that it can go on from there when the archive has grown.
 type archivedFeed struct {
-	place string
-	out   *output
-	state *archive.State
-	later string // a history that the archive leads into, and whose seal has confirmed the state's results
+	place   string
+	checker archiveChecker
+	out     *output
+	state   *archive.State
+	later   string // a history that the archive leads into, and whose seal has confirmed the state's results
 }
 
 func (a *archivedFeed) close() {
@@ -148,7 +149,7 @@ func (a *archivedFeed) load(ctx context.Context, q *client.FeedQuery) error {
 		return nil
 	}
 	a.close()
-	opened, err := openArchive(ctx, a.place)
+	opened, err := a.checker.open(ctx, a.place)
 	if err == nil && q.FromNow {
 		q.After, err = opened.Begins(ctx)
 	}
@@ -228,7 +229,7 @@ func (a *archivedFeed) keptBy(ctx context.Context, live *client.Client, q client
 // parting is archive.Archive.Parting, by the first replica that answers. If none does, the exporter may try again.
 // It gives 0 to credentials without --read archive.
 func (a *archivedFeed) parting(ctx context.Context, live *client.Client, history string) (index uint64, own string, err error) {
-	opened, err := openArchive(ctx, a.place)
+	opened, err := a.checker.open(ctx, a.place)
 	if err != nil {
 		return 0, "", err
 	}
@@ -245,7 +246,7 @@ func (a *archivedFeed) parting(ctx context.Context, live *client.Client, history
 }
 
 func (a *archivedFeed) confirmKept(ctx context.Context, live *client.Client, q client.FeedQuery, kept uint64) error {
-	opened, err := openArchive(ctx, a.place)
+	opened, err := a.checker.open(ctx, a.place)
 	if err != nil {
 		return err
 	}
@@ -273,12 +274,13 @@ func (a *archivedFeed) isAway(ctx context.Context, err error) bool {
 	if mayPass(err) {
 		return true
 	}
-	_, now := openArchive(ctx, a.place)
+	_, now := a.checker.open(ctx, a.place)
 	return mayPass(now)
 }
 
 // behind returns a cluster's feed, with the archive filling in whatever its replicas no longer have.
 func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+	a.checker.signedFrom = live.SignedFrom // which may change while this runs, and is worth waiting for
 	return func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
 		return func(yield func(client.FeedPart, error) bool) {
 			pass := func(part client.FeedPart, err error) (more bool) {

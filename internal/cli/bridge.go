@@ -71,7 +71,7 @@ func (c *salvageCommand) bridge(ctx context.Context, out *output, cluster *clien
 			err = unbridged(err)
 		}
 	}()
-	opened, err := openArchive(ctx, c.Archive)
+	opened, err := c.checkerFor(&c.target, out).open(ctx, c.Archive)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ type exportCommand struct {
 	From         string `placeholder:"PLACE" help:"Export an archive or a backup, and not a live cluster."`
 	SnapshotRate quota  `default:"80MB" placeholder:"BYTES" help:"How much to copy from a live replica each second, so that its commands still get through (default ${default})."`
 	cutoff
+	unsignedFlag
 	target
 }
 
@@ -92,7 +93,7 @@ func (c *exportCommand) withState(ctx context.Context, out *output, use func(sta
 		}
 		return useFile(file, 0)
 	}
-	replay, err := c.replay(ctx, out, c.From)
+	replay, err := c.replay(ctx, out, c.checkerFor(&c.target, out), c.From)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ type feedFlags struct {
 	// Stats shows whether a reader keeps up. It is off because it fills standard error.
 	// Set it when you measure one. Its gain was not measured. See journal/feed.md.
 	Stats time.Duration `placeholder:"TIME" help:"This often, and at the end, write the rate and the lag to standard error as a line of JSON."`
+	unsignedFlag
 }
 
 // position is an index, or "now".
@@ -112,7 +113,7 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 		if c.Until.now {
 			return errors.New("an archive may lag, and cannot tell which index is now: give --until an index, or leave it out to end where the archive does")
 		}
-		archived := &archivedFeed{place: c.Archive, out: out}
+		archived := &archivedFeed{place: c.Archive, checker: c.checkerFor(&c.target, out), out: out}
 		defer archived.close()
 		return c.print(archived.parts(ctx, query))
 	}

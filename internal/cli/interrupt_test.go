@@ -23,7 +23,7 @@ func TestAnInterruptEndsTheLoadOfABackup(t *testing.T) {
 	if err := new(backupReport).verify(ctx, file); !errors.Is(err, context.Canceled) {
 		t.Errorf("verifying it ended with: %v", err)
 	}
-	if _, err := new(cutoff).load(ctx, new(output), file.Name()); !errors.Is(err, context.Canceled) {
+	if _, err := new(cutoff).load(ctx, new(output), archiveChecker{}, file.Name()); !errors.Is(err, context.Canceled) {
 		t.Errorf("loading it for a restore ended with: %v", err)
 	}
 }

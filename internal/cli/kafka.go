@@ -100,7 +100,7 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 		OnDelivered: meter.note, OnWait: meter.waits, Log: log, Notes: reader,
 	}
 	if c.Archive != "" {
-		archived := &archivedFeed{place: c.Archive, out: out}
+		archived := &archivedFeed{place: c.Archive, checker: c.checkerFor(&c.target, out), out: out}
 		defer archived.close()
 		if exporter.Source = archived.behind(reader); c.Until != 0 {
 			exporter.Source, exporter.Query.Until = archived.oneHistory, c.Until

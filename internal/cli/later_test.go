@@ -58,7 +58,7 @@ func archiveAWrite(t *testing.T) (place string, index uint64) {
 
 // goOnInto adds a segment of the history "new", which has kept every batch. Its seal is the replay's, once changed.
 func goOnInto(t *testing.T, place string, change func(*wire.Seal)) (undo func()) {
-	opened, err := openArchive(t.Context(), place)
+	opened, err := archiveChecker{}.open(t.Context(), place)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -130,7 +130,7 @@ func TestALaterHistoryNamesOnlyResultsThatItHasSealed(t *testing.T) {
 func TestASealFromBeforeASegmentsEndConfirmsNoLaterHistory(t *testing.T) {
 	place, index := archiveAWrite(t)
 	goOnInto(t, place, func(s *wire.Seal) { s.Index = 1 })
-	opened, err := openArchive(t.Context(), place)
+	opened, err := archiveChecker{}.open(t.Context(), place)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -98,6 +98,11 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 			out.say("%s", describeTrust(report.Trusted))
 		}
 	}
+	if release.SignedArchives.At(report.Level) && !report.Unsure {
+		if err := c.noteSignedFrom(ctx); err != nil {
+			out.say("Warning: once the cluster is lost, these credentials may take an unsigned archive. Run `rulebook level` again, so that their folder notes the raise: %v", err)
+		}
+	}
 	return out.result(report, report.show)
 }
 

@@ -55,14 +55,6 @@ func isArchive(place string) bool {
 	return store.IsS3(place) || err == nil && info.IsDir()
 }
 
-func openArchive(ctx context.Context, place string) (*archive.Archive, error) {
-	s, err := store.Open(place)
-	if err != nil {
-		return nil, err
-	}
-	return archive.Open(ctx, s)
-}
-
 // openBackup opens a file that holds one state, and so no choice of them.
 func (c *cutoff) openBackup(path string) (*os.File, error) {
 	file, err := os.Open(path)
@@ -74,9 +66,9 @@ func (c *cutoff) openBackup(path string) (*os.File, error) {
 }
 
 // load returns the state in a backup, or the chosen one of an archive. The caller must close it.
-func (c *cutoff) load(ctx context.Context, out *output, place string) (*node.Replay, error) {
+func (c *cutoff) load(ctx context.Context, out *output, checker archiveChecker, place string) (*node.Replay, error) {
 	if isArchive(place) {
-		return c.replay(ctx, out, place)
+		return c.replay(ctx, out, checker, place)
 	}
 	file, err := c.openBackup(place)
 	if err != nil {
@@ -90,12 +82,12 @@ func (c *cutoff) load(ctx context.Context, out *output, place string) (*node.Rep
 	return replay, err
 }
 
-func (c *cutoff) replay(ctx context.Context, out *output, place string) (*node.Replay, error) {
+func (c *cutoff) replay(ctx context.Context, out *output, checker archiveChecker, place string) (*node.Replay, error) {
 	until, err := c.until()
 	if err != nil {
 		return nil, err
 	}
-	a, err := openArchive(ctx, place)
+	a, err := checker.open(ctx, place)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +121,7 @@ func loadArchive(ctx context.Context, out *output, a *archive.Archive, until nod
 	out.say("loading a snapshot from the archive")
 	state, err := a.Load(ctx, until)
 	if err != nil {
-		return nil, err
+		return nil, adviseOnUnsigned(err)
 	}
 	for _, flaw := range state.Passed {
 		out.say("Warning: an earlier snapshot is used, since %v.", flaw)
@@ -145,7 +137,12 @@ func loadArchive(ctx context.Context, out *output, a *archive.Archive, until nod
 func advance(ctx context.Context, out *output, state *archive.State, until node.Until, emit node.Emit) error {
 	reached, err := state.Advance(ctx, until, emit)
 	_, flawed := errors.AsType[*archive.Flaw](err)
+	if err == nil && state.Unsigned() {
+		out.say("Warning: this rests on a part of the archive that is not signed, as none was before release 1.5.0. Whoever could write to the store could have forged it.")
+	}
 	switch {
+	case isUnsigned(err):
+		return adviseOnUnsigned(err)
 	case flawed:
 		return fmt.Errorf("%w\nThe archive is sound through %s. `rulebook verify` lists all that it can give, and --until-index %d accepts the loss of what follows",
 			err, pointText(archive.PointOf(state.Replay)), state.Index())

@@ -22,13 +22,13 @@ type restoreCommand struct {
 	From string `arg:"" name:"place" help:"A file written by rulebook backup or salvage, or an archive's folder or s3:// address."`
 	founding
 	restoring
-	StateOn     []string `placeholder:"NAME" help:"Put the state only on these replicas' disks. The others copy it from them when they start, so their folders are small."`
-	Credentials string   `env:"RULEBOOK_CREDENTIALS" placeholder:"DIR" help:"An operator's folder of the old cluster, which notes the names that were revoked after the backup. An upgrade that one of them scheduled is cancelled."`
+	StateOn []string `placeholder:"NAME" help:"Put the state only on these replicas' disks. The others copy it from them when they start, so their folders are small."`
 }
 
 // restoring holds the flags that restore and dev share.
 type restoring struct {
 	cutoff
+	archiveCredentials
 	// CancelSchedule lets a restore undo an upgrade that was scheduled. It is off because calls would then run under the old rules after its time.
 	// Set it if that upgrade proved wrong, or was cancelled later. Its gain was not measured. See journal/bugs/backup-cannot-undo-a-scheduled-rewrite.md.
 	CancelSchedule bool `help:"Cancel any upgrade that is scheduled in the restored state. Otherwise it takes effect, at once if its time has passed."`
@@ -57,6 +57,9 @@ func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 		Restored archive.Point `json:"restored"`
 	}
 	var err error
+	if c.former, err = c.checker(out).lineage(ctx, c.From); err != nil {
+		return err
+	}
 	report.File, err = c.found(ctx, true, func(dir string, f cluster.File) (err error) {
 		report.Restored, err = c.restore(ctx, out, c.From, dir, f, c.StateOn, notedRevoked(out, c.Credentials))
 		return err
@@ -85,7 +88,11 @@ func (c *restoring) restore(ctx context.Context, out *output, place, dir string,
 			return archive.Point{}, fmt.Errorf("--state-on names %s, which no --replica does", name)
 		}
 	}
-	replay, err := c.load(ctx, out, place)
+	checker := c.checker(out)
+	if checker.credentials == nil && isArchive(place) {
+		out.say("The archive's signatures are not checked. That takes the old cluster's --credentials.")
+	}
+	replay, err := c.load(ctx, out, checker, place)
 	if err != nil {
 		return archive.Point{}, err
 	}
@@ -97,7 +104,7 @@ func (c *restoring) restore(ctx context.Context, out *output, place, dir string,
 	case c.BeforeVersion != nil || c.CancelSchedule:
 		out.say("The scheduled upgrade to %s is cancelled, or it could take effect at once.", words.Title(s.Name, s.Label))
 		replay.CancelSchedule()
-	case slices.Contains(revoked, s.By) || c.cutsOffRevocation(ctx, out, place, point, s.By):
+	case slices.Contains(revoked, s.By) || c.cutsOffRevocation(ctx, out, checker, place, point, s.By):
 		out.say("The scheduled upgrade to %s is cancelled, since %s, who scheduled it, was revoked later.", words.Title(s.Name, s.Label), s.By)
 		replay.CancelSchedule()
 	default:
@@ -115,15 +122,19 @@ func (c *restoring) restore(ctx context.Context, out *output, place, dir string,
 	if err := durable.OS.WriteFile(filepath.Join(dir, cluster.RestoredFile), append(text, '\n'), 0o644); err != nil {
 		return point, err
 	}
-	return point, node.RestoreDisks(dir, f, replay, stateOn)
+	signedFrom, operator := replay.Catalog().SignedFrom(), filepath.Join(dir, string(cluster.Operator))
+	if err := node.RestoreDisks(dir, f, replay, stateOn); err != nil || signedFrom == nil || !exists(operator) {
+		return point, err
+	}
+	return point, cluster.NoteSignedFrom(operator, *signedFrom)
 }
 
 // cutsOffRevocation reports whether an archive goes on beyond a state to revoke a name.
-func (c *cutoff) cutsOffRevocation(ctx context.Context, out *output, place string, at archive.Point, name string) (revoked bool) {
+func (c *cutoff) cutsOffRevocation(ctx context.Context, out *output, checker archiveChecker, place string, at archive.Point, name string) (revoked bool) {
 	if !c.chosen() {
 		return false
 	}
-	a, err := openArchive(ctx, place)
+	a, err := checker.open(ctx, place)
 	if err == nil {
 		revoked, err = a.RevokesAfter(ctx, at.Index, name)
 	}

@@ -31,14 +31,15 @@ type Authority struct {
 	others []*x509.Certificate
 }
 
-// NewAuthority makes the authority of a new cluster.
-func NewAuthority(clusterID string) (*Authority, error) {
+// NewAuthority makes the authority of a new cluster, or the next of an old one. It takes the Lineage of those before it.
+func NewAuthority(clusterID string, former ...string) (*Authority, error) {
 	template := &x509.Certificate{
 		Subject:               pkix.Name{Organization: []string{clusterID}, CommonName: "Rulebook authority"},
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
+		URIs:                  Lineage(former).uris(),
 	}
 	cert, key, err := certify(template, nil)
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/text"
@@ -48,6 +49,8 @@ type File struct {
 	Observers []Replica `json:"observers,omitempty"`
 	// EmptyVolumes says that the voters were given no first disks, and get the first state from an operator.
 	EmptyVolumes bool `json:"empty_volumes,omitempty"`
+	// SignedFrom, once its holder knows of it, is the moment from which the cluster's archives must be signed.
+	SignedFrom *protocol.Moment `json:"signed_from,omitempty"`
 	// StillAt is set for a dev cluster that shows a past state. Its logged time stands still there.
 	StillAt time.Time `json:"still_at,omitzero"`
 }

@@ -30,7 +30,8 @@ const (
 //	NAME/                a credentials folder for each replica
 //
 // The caller then creates each replica's first disk in DataDir, or else one FirstStateFile for them all.
-func Init(dir string, f File) error {
+// A cluster that is restored has the Lineage of the old one.
+func Init(dir string, f File, former ...string) error {
 	if err := f.Validate(); err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func Init(dir string, f File) error {
 	if len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and nothing in it was changed: choose a new folder", dir)
 	}
-	authority, err := NewAuthority(f.ID)
+	authority, err := NewAuthority(f.ID, former...)
 	if err != nil {
 		return err
 	}

@@ -103,7 +103,7 @@ func advance(folder, clusterID string, step Step) error {
 	case step != due:
 		return fmt.Errorf("the next step is %s, not %s, and nothing was changed", due, step)
 	case step == Trust:
-		successor, err := NewAuthority(clusterID)
+		successor, err := NewAuthority(clusterID, lineageOf(current.cert)...)
 		if err != nil {
 			return err
 		}

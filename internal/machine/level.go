@@ -33,6 +33,9 @@ func (m *Machine) raiseLevel(level int) error {
 		if release.Outlets.At(level) && !release.Outlets.At(m.upgrades.level) {
 			u.outlets = firstOutlets(m.time)
 		}
+		if release.SignedArchives.At(level) && !release.SignedArchives.At(m.upgrades.level) {
+			u.outlets = u.outlets.withSignedFrom(protocol.Moment{Index: m.index + 1, Time: m.time, Version: u.active().Number})
+		}
 		u.setVersions(u.versions, u.modules) // whose encoding depends on the level, as the registry's does
 		r := *u.registry
 		if !release.StepsKeepTheirPlaces.At(m.upgrades.level) {

@@ -30,6 +30,7 @@ const (
 	RetiredArchive            // which replaces every archive that was noted there
 	Topic                     // of Kafka
 	Exporters                 // of a topic. Its note has their names, with commas between them
+	signedFrom                // The machine notes it, at the raise to the level that has signed archives
 )
 
 // An Outlet is one name's word on a place.
@@ -121,6 +122,24 @@ func newOutlets(list []Outlet) outlets {
 // firstOutlets are those of a state that has just been raised to a level which has any.
 func firstOutlets(now int64) outlets {
 	return newOutlets([]Outlet{{Kind: Topic, Place: protocol.EarlierTopics, Note: strconv.FormatInt(now, 10), Time: now}})
+}
+
+// withSignedFrom returns those of a state that has just been raised to a level which has signed archives.
+func (all outlets) withSignedFrom(at protocol.Moment) outlets {
+	return newOutlets(append(slices.Clip(all.list), Outlet{Kind: signedFrom, Note: fmt.Sprint(at.Index, at.Version), Time: at.Time}))
+}
+
+// SignedFrom returns the moment from which the cluster's archives must be signed, or nil below that level. It is zero if the cluster began there.
+func (c *Catalog) SignedFrom() *protocol.Moment {
+	if !release.SignedArchives.At(c.Level) {
+		return nil
+	}
+	var at protocol.Moment
+	for _, o := range c.Outlets(signedFrom, "") {
+		fmt.Sscan(o.Note, &at.Index, &at.Version)
+		at.Time = o.Time
+	}
+	return &at
 }
 
 func (all outlets) encode(e *encoder) {

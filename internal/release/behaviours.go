@@ -217,3 +217,9 @@ const (
 	// ProbationJudgesCallers lets no untrusted caller decide a probation alone, and keeps a list of the trusted ones. Before, a shadow judges the rows.
 	ProbationJudgesCallers Behaviour = 6
 )
+
+// Level 6: archives.
+const (
+	// SignedArchives keeps the moment of the raise in the state. A reader with credentials requires an archive to be signed from there on.
+	SignedArchives Behaviour = 6
+)

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"slices"
 	"strconv"
 
@@ -31,6 +32,9 @@ func (s *service) Outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 }
 
 func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.OutletReply, *api.Refusal) {
+	if r.Kind == api.OutletKind_OUTLET_KIND_SIGNED_FROM && r.Note == nil {
+		return s.signedFrom()
+	}
 	of, known := outletKinds[r.Kind]
 	if refusal := s.permit(connOf(ctx), of.need, api.Rulebook_Outlet_FullMethodName); refusal != nil {
 		return nil, refusal
@@ -48,7 +52,7 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 	case r.Note == nil:
 		return s.findOutlet(ctx, o)
 	case catalog == nil:
-		return nil, &api.Refusal{Code: api.CodeJoining, Message: "the replica has no state yet: use another", Retryable: true}
+		return nil, hasNoState()
 	case !of.since.At(catalog.Level): // A voter of an earlier release would halt at the command.
 		return nil, refuse(protocol.WrongLevel, "that needs format level %d, and the cluster is at level %d", of.since, catalog.Level)
 	}
@@ -66,6 +70,21 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 		return nil, refusal
 	}
 	return &api.OutletReply{Found: bytes.Equal(receipt.Reply, []byte{1})}, nil
+}
+
+func hasNoState() *api.Refusal {
+	return &api.Refusal{Code: api.CodeJoining, Message: "the replica has no state yet: use another", Retryable: true}
+}
+
+// signedFrom needs no majority, since an archive is read when the cluster is in trouble.
+func (s *service) signedFrom() (*api.OutletReply, *api.Refusal) {
+	catalog := s.backend.Catalog()
+	if catalog == nil {
+		return nil, hasNoState()
+	}
+	from := catalog.SignedFrom()
+	text, _ := json.Marshal(from) // plain data cannot fail
+	return &api.OutletReply{Found: from != nil, Note: string(text)}, nil
 }
 
 // notesFor returns those that count for a sender.
