@@ -52,6 +52,9 @@ func (a *Archive) Begins(ctx context.Context) (index uint64, err error) {
 	return index, err
 }
 
+// ErrTooEarly is in the error for a bound that lies before every snapshot.
+var ErrTooEarly = errors.New("the archive does not reach back that far")
+
 // Load returns the state in the newest sound snapshot that is within a bound. The caller must close it.
 // If an archiver prunes that one first, it chooses again.
 func (a *Archive) Load(ctx context.Context, until node.Until) (*State, error) {
@@ -94,7 +97,7 @@ func (a *Archive) loadNewest(ctx context.Context, until node.Until) (*State, err
 		return nil, fmt.Errorf("%s has no snapshot yet: let `rulebook archive` run until it says that it is ready", a.store)
 	}
 	first := snapshots[0]
-	return nil, fmt.Errorf("the archive does not reach back that far. It begins at index %d, logged at %s, under version %d", first.Index, first.Time.Format(time.RFC3339Nano), first.Version)
+	return nil, fmt.Errorf("%w. It begins at index %d, logged at %s, under version %d", ErrTooEarly, first.Index, first.Time.Format(time.RFC3339Nano), first.Version)
 }
 
 // load reads a snapshot, at so many bytes a second unless that is 0. It must hold what its name says, and be of this log.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"os"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/archive"
 )
 
 // feedFlags are those of every command that follows the feed.
@@ -115,7 +117,11 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 		}
 		archived := &archivedFeed{place: c.Archive, checker: c.checkerFor(&c.target, out), out: out}
 		defer archived.close()
-		return c.print(archived.parts(ctx, query))
+		err := c.print(archived.parts(ctx, query))
+		if errors.Is(err, archive.ErrTooEarly) {
+			return fmt.Errorf("%w\nIt never had the earlier writes, or has pruned them. Leave out --after to read all that it has, and take the state before that from `rulebook export --from %s --until-index` that index", err, c.Archive)
+		}
+		return err
 	}
 	reader, err := c.reader(ctx, out)
 	if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"example.com/rulebook/internal/archive/store"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/node/storage"
+	"example.com/rulebook/internal/text"
 )
 
 // cutoff holds the flags that choose one of an archive's states. With none it is the last.
@@ -58,11 +60,23 @@ func isArchive(place string) bool {
 // openBackup opens a file that holds one state, and so no choice of them.
 func (c *cutoff) openBackup(path string) (*os.File, error) {
 	file, err := os.Open(path)
-	if err == nil && c.chosen() {
-		file.Close()
-		return nil, fmt.Errorf("%s is a backup, which holds one state: only an archive can be taken to an index, a time or a version", path)
+	if err != nil {
+		return nil, err
 	}
-	return file, err
+	head := make([]byte, 16)
+	file.ReadAt(head, 0) // The backup's reader reports any failure.
+	switch {
+	case bytes.HasPrefix(head, []byte(`{"key":`)):
+		err = fmt.Errorf("%s is an export, not a backup: it has the records, but neither the rules nor the receipts. Use a file from `rulebook backup`, or an archive", path)
+	case text.CheckUncompressed(head) != nil:
+		err = fmt.Errorf("%s is compressed, as an export may be, and is not a backup. Use a file from `rulebook backup`, or an archive. If you compressed a backup, decompress it", path)
+	case c.chosen():
+		err = fmt.Errorf("%s is a backup, which holds one state: only an archive can be taken to an index, a time or a version", path)
+	default:
+		return file, nil
+	}
+	file.Close()
+	return nil, err
 }
 
 // load returns the state in a backup, or the chosen one of an archive. The caller must close it.
@@ -91,7 +105,14 @@ func (c *cutoff) replay(ctx context.Context, out *output, checker archiveChecker
 	if err != nil {
 		return nil, err
 	}
-	return replayArchive(ctx, out, a, until)
+	replay, err := replayArchive(ctx, out, a, until)
+	if err != nil {
+		return nil, err
+	}
+	if active := replay.Catalog().Active(); active.Number > 1 && active.First == until.Index+1 {
+		out.say("Command %s activated version %d, so this state has that. For the last state under version %d, give --before-version %[2]d.", count(until.Index), active.Number, active.Number-1)
+	}
+	return replay, nil
 }
 
 // replayTries ends a race with an archiver that always prunes the log sooner than a snapshot loads.

@@ -22,7 +22,7 @@ type versionsCommand struct {
 }
 
 func (*versionsCommand) Help() string {
-	return `Every command runs under exactly one version: the one whose indexes include its own. Below the list is what came of each rehearsal and probation, and any scheduled upgrade.
+	return `Every call runs under exactly one version: the one whose indexes include its own. An operator's upgrade or rollback takes the index between two ranges, which --json and --at count to the earlier. Below the list is what came of each rehearsal and probation, and any scheduled upgrade.
 
 	rulebook versions
 	rulebook versions --at 81`
@@ -45,14 +45,14 @@ func (c *versionsCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	if c.At != nil {
-		return out.result(versions[number-1], func(w io.Writer) { showVersions(w, versions[number-1:number]) })
+		return out.result(versions[number-1], func(w io.Writer) { showVersions(w, versions[number-1:number], versions) })
 	}
 	o, err := cluster.Outlook(ctx)
 	if err != nil {
 		return err
 	}
 	return out.result(map[string]any{"versions": versions, "schedule": o.Schedule}, func(w io.Writer) {
-		showVersions(w, versions)
+		showVersions(w, versions, versions)
 		showSchedule(w, o.Schedule)
 	})
 }
@@ -64,15 +64,27 @@ func describeAt(ctx context.Context, cluster *client.Client, index uint64) (*cli
 	return cluster.DescribeAt(ctx, index)
 }
 
-func showVersions(w io.Writer, versions []client.Version) {
+// indexesOf leaves out an operator's command that ended a version, since a restore to that index has the next one's rules.
+// A schedule takes no index, and a probation ends at a call.
+func indexesOf(v client.Version, all []client.Version) string {
+	if int(v.Number) == len(all) {
+		return count(v.First) + " to now"
+	}
+	if why := protocol.Why(all[v.Number].Why); why != protocol.BySchedule && why != protocol.ByProbation {
+		v.Last--
+	}
+	if v.Last < v.First {
+		return "none"
+	}
+	return count(v.First) + " to " + count(v.Last)
+}
+
+func showVersions(w io.Writer, versions, all []client.Version) {
 	fmt.Fprintln(w, "VERSION\tRULES\tLAYOUT\tINDEXES\tMIGRATED AT\tACTIVATED (UTC)\tBY\tMODULE\tWHY")
 	for _, v := range versions {
-		title, last, migrated, activated, by := words.Title(v.Name, v.Label), "now", "-", "-", "-"
+		title, migrated, activated, by := words.Title(v.Name, v.Label), "-", "-", "-"
 		if v.Repair {
 			title += " (repair)"
-		}
-		if v.Last != 0 {
-			last = count(v.Last)
 		}
 		if v.Migrated != 0 {
 			migrated = count(v.Migrated)
@@ -80,8 +92,8 @@ func showVersions(w io.Writer, versions []client.Version) {
 		if v.Number > 1 { // no command activated the first
 			activated, by = v.ActivatedAt.Format(time.DateTime), cmp.Or(v.By, by)
 		}
-		fmt.Fprintf(w, "%d\t%s\t%d\t%s to %s\t%s\t%s\t%s\t%.12s\t%s\n",
-			v.Number, title, v.Layout, count(v.First), last, migrated, activated, by, v.Module, why(v))
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%s\t%s\t%s\t%.12s\t%s\n",
+			v.Number, title, v.Layout, indexesOf(v, all), migrated, activated, by, v.Module, why(v))
 	}
 	gap := "\n"
 	for _, v := range versions {
