@@ -20,3 +20,4 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestABacklogLastsAsLongAsItsReceipts` | It was the model's, and a backlog now lasts a day. `TestAfterABacklogOfOver2048OthersHaveFiveMinutes` has the bound that is left |
 | `TestACopyAtAGatewayOfRelease130GetsTheFirstAnswer`, `earlier-gateway.txtar` | Gateways before 1.4.0 are not supported. `successor.txtar` has the same case for one of 1.4.0 |
 | `TestTheTermsOutlastAShortOutageUnderRelease130sRules`, `TestTermsThatChangedDuringARollbackReplaceTheStoredOnesOnce`, `terms-after-a-rollback.txtar`, `stored-rules.txtar` | The gateway no longer serves the rules of 1.3.0: `TestAGatewayDoesNotStartOnTheRulesOfRelease130` |
+| `TestALineThatRelease130SentWholeGoesWholeAfterALoss`, `TestNoExporterGoesBackToASplitThatRelease130HasEnded`, `TestRelease130CannotFollowALiftedCursor` | Exporters before 1.4.0 are not supported, and [no program can tell that one has run](an-old-exporter-leaves-no-trace.md). `TestALiftedCursorOfRelease140IsFollowed` reads the cursor that the last one saved |

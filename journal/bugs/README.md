@@ -235,6 +235,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The exporter named an index that it had only read](kafka-error-names-an-index-that-was-never-delivered.md)
 - [`rulebook kafka` exited if its brokers were away behind a proxy](kafka-exits-behind-a-proxy.md)
 - [The exporter ended at one UNKNOWN_SERVER_ERROR](kafka-exits-at-a-passing-error.md)
+- [Three messages misled a restore](commands-that-mislead-a-restore.md)
 - [The Kafka exporter exited if its archive's folder was away](kafka-exits-if-its-archives-folder-is-away.md)
 - [An exporter resumed from another filter's cursor](kafka-exporter-resumes-from-another-filters-cursor.md)
 - [An exporter that had lost its cursor sent records that consumers drop](kafka-forgets-its-reset-with-its-cursor.md)
