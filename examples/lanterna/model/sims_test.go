@@ -87,3 +87,17 @@ func TestAnOldSIMStaysUntilTheDateOfItsLastReport(t *testing.T) {
 	s.wait(1)
 	s.do(&SwapSIMArgs{"a", old})
 }
+
+func TestTheTimersOfAnAccountAndASIMWithOneKeyRunInOrderOfTime(t *testing.T) {
+	const key = "001011"
+	s := newStory(t, "v3", "v6")
+	s.do(&OpenArgs{key}, &SubscribeArgs{key, "text-month", noon + 60}, &SwapSIMArgs{"a", key}, &SwapSIMArgs{"a", "001012"})
+	var steps []string
+	s.ledger.Publish = func(l Line) {
+		if l.Key == key && l.Event == "" {
+			steps = append(steps, l.Step)
+		}
+	}
+	s.wait(31 * day)
+	s.same(steps, []string{"timer:renew", "timer:forget", "timer:renew"})
+}

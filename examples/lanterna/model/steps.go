@@ -38,18 +38,19 @@ func (l *Ledger) Advance(to time.Time) {
 	}
 	l.nextDue.Store(never)
 	l.visitAll(func(name string, a *account) {
-		for a.nextTimer() <= to.Unix() {
-			l.runTimer(name, a)
-		}
+		l.runTimers(name, a, to.Unix())
 		l.expect(a.nextTimer())
 	})
 }
 
-func (l *Ledger) runTimer(name string, a *account) {
-	if due := a.nextTimer(); due == a.renews {
-		l.beginStep(name, time.Unix(due, 0), "timer:renew").renew(name, a)
-	} else {
-		l.beginStep(name, time.Unix(due, 0), "timer:dormant").lapse(name, a)
+// runTimers runs those of an account that are due by a second.
+func (l *Ledger) runTimers(name string, a *account, by int64) {
+	for due := a.nextTimer(); due <= by; due = a.nextTimer() {
+		if due == a.renews {
+			l.beginStep(name, time.Unix(due, 0), "timer:renew").renew(name, a)
+		} else {
+			l.beginStep(name, time.Unix(due, 0), "timer:dormant").lapse(name, a)
+		}
 	}
 }
 
