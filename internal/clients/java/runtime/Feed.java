@@ -19,6 +19,7 @@ public final class Feed implements Iterable<FeedPart>, AutoCloseable {
     private final FeedQuery query;
     private final long timeout;
     private Position position;
+    private Replica source; // of the latest stream
     private FeedStream stream; // or null between replicas
     private volatile boolean ended;
 
@@ -49,6 +50,9 @@ public final class Feed implements Iterable<FeedPart>, AutoCloseable {
             Setback last = null;
             Setback passing = null;
             Queue<Replica> untried = new ArrayDeque<>(cluster.byPromise());
+            if (source != null && untried.remove(source)) {
+                untried.add(source); // If its stream fails, the others come first.
+            }
             for (FeedStream from = open(untried); from != null; from = open(untried)) {
                 try {
                     return advance(from.next(SILENCE * round)); // Patience grows, since a slow link takes long over a large part.
@@ -92,7 +96,8 @@ public final class Feed implements Iterable<FeedPart>, AutoCloseable {
         if (ended || cluster.closed) {
             close();
         } else if (stream == null && !untried.isEmpty()) {
-            stream = new FeedStream(untried.remove(), query, position);
+            source = untried.remove();
+            stream = new FeedStream(source, query, position);
         }
         return stream;
     }
