@@ -15,6 +15,7 @@ import (
 
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/log"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 	"github.com/rogpeppe/go-internal/testscript"
@@ -28,6 +29,7 @@ var screenshots = flag.String("screenshots", "", "a folder in which to keep pict
 func TestTools(t *testing.T) {
 	browsing := map[string]func(*testscript.TestScript, bool, []string){
 		"browse": browse, "sees": sees, "uncut": uncut, "click": click, "type": typeIn, "screenshot": screenshot, "withhold": withhold, "hide": hide,
+		"freeze": freeze, "record": record, "recorded": recorded, "holds": holds,
 	}
 	story.Run(t, testscript.Params{Dir: "testdata/tools", Cmds: browsing, Setup: func(env *testscript.Env) error {
 		env.Values[browserKey{}] = new(browser)
@@ -119,17 +121,54 @@ func hide(ts *testscript.TestScript, _ bool, _ []string) {
 	ts.Check(err)
 }
 
+// freeze stops the page's timers, as a browser does in a tab that has long been hidden. "! freeze" wakes it, and puts its clock an hour ahead.
+func freeze(ts *testscript.TestScript, wake bool, _ []string) {
+	tab, state := browserOf(ts).tab, page.SetWebLifecycleStateStateFrozen
+	if wake {
+		_, err := chromedp.Run(tab, chromedp.Evaluate[bool](`{ const now = Date.now; Date.now = () => now() + 3600e3; true }`))
+		ts.Check(err)
+		state = page.SetWebLifecycleStateStateActive
+	}
+	_, err := chromedp.Call(tab, page.SetWebLifecycleState, page.SetWebLifecycleStateParams{State: state})
+	ts.Check(err)
+}
+
+// record SELECTOR notes all the words that an element has from now on, however briefly.
+func record(ts *testscript.TestScript, _ bool, args []string) {
+	_, err := chromedp.Run(browserOf(ts).tab, chromedp.Evaluate[bool](fmt.Sprintf(`{
+		const element = document.querySelector(%q), seen = globalThis.seen = [];
+		new MutationObserver(() => seen.push(element.textContent)).observe(element, { childList: true, subtree: true });
+		true
+	}`, args[0])))
+	ts.Check(err)
+}
+
+// recorded prints those, one a line.
+func recorded(ts *testscript.TestScript, _ bool, _ []string) {
+	seen, err := chromedp.Run(browserOf(ts).tab, chromedp.Evaluate[[]string](`seen`))
+	ts.Check(err)
+	fmt.Fprintln(ts.Stdout(), strings.Join(seen, "\n"))
+}
+
+// holds SELECTOR TEXT fails unless an element is drawn with exactly that text, space for space.
+func holds(ts *testscript.TestScript, _ bool, args []string) {
+	text, err := chromedp.Run(browserOf(ts).tab, chromedp.Evaluate[string](fmt.Sprintf(`document.querySelector(%q).innerText`, args[0])))
+	if ts.Check(err); text != args[1] {
+		ts.Fatalf("it holds %q", text)
+	}
+}
+
 // click SELECTOR clicks.
 func click(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(chromedp.Do(browserOf(ts).tab, chromedp.Click(args[0])))
 }
 
-// type SELECTOR TEXT replaces what a field holds, and presses Enter.
+// type SELECTOR TEXT replaces what a field holds, and presses Enter. The text may have JavaScript's escapes, such as \u202e.
 func typeIn(ts *testscript.TestScript, _ bool, args []string) {
 	tab := browserOf(ts).tab
-	_, err := chromedp.Run(tab, chromedp.Evaluate[string](fmt.Sprintf(`document.querySelector(%q).value = ""`, args[0])))
+	_, err := chromedp.Run(tab, chromedp.Evaluate[string](fmt.Sprintf(`document.querySelector(%q).value = "%s"`, args[0], args[1])))
 	ts.Check(err)
-	ts.Check(chromedp.Do(tab, chromedp.SendKeys(args[0], args[1]+"\r")))
+	ts.Check(chromedp.Do(tab, chromedp.SendKeys(args[0], "\r")))
 }
 
 // screenshot NAME draws the page in light and in dark, and at a phone's width, where it must fit too.

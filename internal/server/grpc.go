@@ -122,6 +122,7 @@ func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply,
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
+	s.attendance.Note(module)
 	if len(chunk.Data) > protocol.ChunkSize {
 		return nil, grpcError(refuse(api.CodeTooLarge, "a chunk takes at most %d bytes", protocol.ChunkSize))
 	}
@@ -160,6 +161,9 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 	}
 	if reply.Staged != nil {
 		reply.Staged.Description = s.backend.Compiled(module)
+		if connOf(ctx).member.Role == cluster.Operator {
+			s.attendance.Note(module)
+		}
 	}
 	countWhatCallsPassed(reply.Migration, s.backend.Status().Migration)
 	if reply.Migration != nil && connOf(ctx).member.Role != cluster.Operator {

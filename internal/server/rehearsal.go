@@ -113,6 +113,7 @@ func (s *service) rehearseModule(participant *rehearsal.Participant, stream rehe
 	if request.Module, refusal = parseModule(module); refusal != nil {
 		return nil, refusal
 	}
+	defer s.attendance.Rehearse(request.Module)()
 	account, err := run(participant, stream, request, participant.Run)
 	if err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
+- [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
 - [A voter that briefly could not map memory stayed halted](a-voter-without-memory-stays-halted.md)
 - [A sheet took `4,477` for a prefix](a-sheet-takes-a-key-in-a-number-format.md)
 - [A single service takes another single service's terms](a-single-service-takes-another-singles-terms.md)

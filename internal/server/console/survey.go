@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/rulebook/api/status"
@@ -29,6 +30,8 @@ const (
 type Vitals struct {
 	Status  status.Status    `json:"status"`
 	Seconds []traffic.Second `json:"seconds"`
+	// Preparation is of the upgrade that an operator's client is busy with at this replica, if any.
+	Preparation *Preparation `json:"preparation,omitempty"`
 }
 
 // Survey is the whole cluster, as one replica finds it.
@@ -45,6 +48,8 @@ type Member struct {
 	Voter   bool           `json:"voter"`
 	Status  *status.Status `json:"status"`
 	Error   string         `json:"error,omitempty"`
+
+	Preparation *Preparation `json:"preparation,omitempty"`
 
 	unheard bool
 }
@@ -80,6 +85,32 @@ func NewSurveyor(credentials *cluster.Credentials) *Surveyor {
 	return s
 }
 
+// Current is Survey for a page, which shows it as the present. What the replicas said before it gave up on a silent voter
+// is out of date, since they may have lost their majority with that voter. So it asks them again.
+func (s *Surveyor) Current(ctx context.Context, own func() *Vitals, last int64) Survey {
+	began := time.Now()
+	survey := s.Survey(ctx, own(), last)
+	silent := slices.ContainsFunc(survey.Replicas, func(m Member) bool { return m.Voter && m.Status == nil })
+	if !silent || time.Since(began) < unheardWithin {
+		return survey
+	}
+	ctx, done := context.WithTimeout(ctx, unheardWithin)
+	defer done()
+	var all sync.WaitGroup
+	for i := 1; i < len(survey.Replicas); i++ {
+		if m := &survey.Replicas[i]; m.Status != nil {
+			all.Go(func() {
+				if vitals, err := s.ask(ctx, *m, 0); err == nil {
+					m.Status = &vitals.Status
+				}
+			})
+		}
+	}
+	all.Wait()
+	survey.Replicas[0].Status = &own().Status
+	return survey
+}
+
 // Survey starts from a replica's own vitals, and goes on to every replica that
 // is named in any status. It asks each for the last so many seconds.
 func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
@@ -102,7 +133,7 @@ func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
 			members[r.member].Error = r.err.Error()
 			continue
 		}
-		members[r.member].Status = &r.vitals.Status
+		members[r.member].Status, members[r.member].Preparation = &r.vitals.Status, r.vitals.Preparation
 		addSeconds(seconds, r.vitals.Seconds)
 		for _, m := range neighbours(&r.vitals.Status) {
 			if len(members) < mostReplicas && !slices.ContainsFunc(members, func(known Member) bool { return known.Name == m.Name }) {

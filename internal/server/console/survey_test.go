@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func TestSurveyGoesDownTheTreeAndPastTrouble(t *testing.T) {
 	vitals := func(s status.Status) *Vitals {
 		var meter traffic.Meter
 		meter.Count(time.Unix(7, 0), traffic.Call{Wait: 20 * time.Millisecond})
-		return &Vitals{s, meter.Since(0)}
+		return &Vitals{Status: s, Seconds: meter.Since(0)}
 	}
 	telling := func(s status.Status) string {
 		return serve(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(vitals(s)) })
@@ -45,6 +46,36 @@ func TestSurveyGoesDownTheTreeAndPastTrouble(t *testing.T) {
 	}
 	if s := survey.Seconds; len(survey.Replicas) != len(want) || len(s) != 1 || s[0].Answered != 3 || s[0].P99 > 20 || s[0].P50 < 15 {
 		t.Errorf("found %d replicas, and the seconds %+v", len(survey.Replicas), s)
+	}
+}
+
+// Two voters of five still serve when the survey begins, and learn while it waits that the rest are frozen.
+func TestSurveyReportsNoServiceThatEndedWhileItWaited(t *testing.T) {
+	var lost atomic.Bool
+	serve := func(handler http.HandlerFunc) string {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		return server.Listener.Addr().String()
+	}
+	vitals := func(name string, peers ...status.Peer) *Vitals {
+		v := &Vitals{Status: status.Status{Name: name, State: status.Serving, Peers: peers}}
+		if lost.Load() {
+			v.Status.State = status.Joining
+		}
+		return v
+	}
+	frozen := serve(func(_ http.ResponseWriter, r *http.Request) {
+		time.AfterFunc(surveyWithin/2, func() { lost.Store(true) })
+		<-r.Context().Done()
+	})
+	peers := []status.Peer{{Name: "b", Reachable: true, Address: serve(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(vitals("b")) })}}
+	for _, name := range []string{"c", "d", "e"} {
+		peers = append(peers, status.Peer{Name: name, Reachable: true, Address: frozen})
+	}
+	for _, m := range NewSurveyor(nil).Current(t.Context(), func() *Vitals { return vitals("a", peers...) }, 10).Replicas[:2] {
+		if m.Status.State != status.Joining {
+			t.Errorf("%s is said to be %s", m.Name, m.Status.State)
+		}
 	}
 }
 

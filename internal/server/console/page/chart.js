@@ -45,6 +45,7 @@ export function drawCharts(view) {
     const y = (value) => floor - (value / levels.at(-1)) * (floor - chart.top);
     const pointed = view.pointer >= left ? Math.min(Math.round((view.pointer - left) / step), view.span - 1) : null;
     const every = [10, 15, 30, 60, 120, 300].find((seconds) => seconds * step > 90);
+    const labelStart = (mark) => Math.min(x(Math.max(mark.at, times[0])), width - 7 * mark.label.length);
     const upright = (selector, at) => svg(selector, { x1: x(at), x2: x(at), y1: chart.top, y2: floor });
 
     show(id, svg("svg", { width, height, role: "img", "aria-label": chart.label },
@@ -57,12 +58,12 @@ export function drawCharts(view) {
       lines.map((line) => curve(line, line.values.map((value, i) => value !== null && [x(times[i]), y(value)]), floor)),
       marks.map((mark, i) => {
         const from = x(Math.max(mark.at, times[0]));
-        const room = i + 1 < marks.length ? x(marks[i + 1].at) - from : Infinity;
+        const room = i + 1 < marks.length ? labelStart(marks[i + 1]) - labelStart(mark) : Infinity;
         return svg(`g.mark.${mark.tone}`,
           svg("rect.area", { x: from, y: chart.top, width: x(mark.until) - from, height: floor - chart.top }),
           mark.at >= times[0] && upright("line", mark.at),
           id === "rate" && room > 7 * mark.label.length &&
-            svg("text", { x: from, y: 12, "text-anchor": from > width - 7 * mark.label.length ? "end" : "start" }, mark.label));
+            svg("text", { x: labelStart(mark), y: 12 }, mark.label));
       }),
       pointed !== null && upright("line.cursor", times[pointed]),
     ));

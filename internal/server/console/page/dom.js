@@ -2,14 +2,25 @@
 
 /** @typedef {unknown} Child Text, a node, attributes, something false to leave out, or a list of those. */
 
+/** @type {(character: string) => string} */
+const escaped = (character) => character.split("").map((unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`).join("");
+
+// Keys, labels and reasons come from outside. A mark of direction in one would reverse the page's own words, so it is spelled out as in JSON.
+/** @type {(text: unknown) => string} */
+const harmless = (text) => String(text).replace(/\p{Bidi_Control}/gu, escaped);
+
+// exactly tells a key from any other. Unless it is plain, it is a JSON string, with every invisible character but the space spelled out.
+/** @type {(key: string) => string} */
+export const exactly = (key) => (/[\p{C}\p{Z}\p{DI}"\\]/u.test(key) ? JSON.stringify(key).replace(/(?! )[\p{C}\p{Z}\p{DI}]/gu, escaped) : key);
+
 /** @type {<E extends Element>(element: E, classes: string[], children: Child[]) => E} */
 function build(element, classes, children) {
   element.classList.add(...classes);
   for (const child of children.flat(Infinity)) {
     if (child?.constructor === Object) {
-      for (const [name, value] of Object.entries(child)) element.setAttribute(name, value);
+      for (const [name, value] of Object.entries(child)) element.setAttribute(name, harmless(value));
     } else if (child) {
-      element.append(/** @type {Node | string} */ (child));
+      element.append(child instanceof Node ? child : harmless(child));
     }
   }
   return element;

@@ -8,7 +8,7 @@ import { bar, byID, bytes, count, date, faint, h, heading, pill, prose, show, sp
  * @typedef {{name: string, set: number, failed: number, waiting: number, undeclared?: boolean}} Timer
  * @typedef {{timers: Timer[], paused: boolean, lag_seconds: number}} Timers
  * @typedef {{id: string, name: string, state: keyof typeof jobTones, done: number, total: number, failed: number,
- *   stopped?: boolean, started_at: string, by: string, version: number}} Job
+ *   stopped?: boolean, retry?: boolean, started_at: string, by: string, version: number}} Job
  */
 
 const mostJobs = 20;
@@ -65,6 +65,6 @@ function showJobs(jobs) {
   show("jobs",
     heading("Jobs", jobs.length > mostJobs && faint(`the last ${mostJobs}`)),
     table(["Id", "Job", "State", "Keys", "Started (UTC)", "By", "Version"], jobs.slice(-mostJobs).reverse().map((j) => [
-      h("b", j.id), h("code", j.name), pill(jobTones[j.state], j.state), progress(j), date(j.started_at), j.by, `${j.version}`,
+      h("b", j.id), [h("code", j.name), j.retry && faint(" retried")], pill(jobTones[j.state], j.state), progress(j), date(j.started_at), j.by, `${j.version}`,
     ])));
 }

@@ -1,6 +1,6 @@
 // Shows the calls that were declined or failed, who follows the feed and how far behind, and one record with its latest writes.
 
-import { count, date, faint, h, heading, percent, pill, prose, sentence, show, some, table, toned, wait } from "./dom.js";
+import { count, date, exactly, faint, h, heading, percent, pill, prose, sentence, show, some, table, toned, wait } from "./dom.js";
 
 const mostRows = 12;
 const lateReader = 1; // seconds
@@ -85,7 +85,7 @@ const rowsOf = (w) => [
 
 function found({ key, index, layout, record, tables, timers, awaits_sweep: awaitsSweep, overdue, writes, writes_after: after }) {
   return [
-    h("p.remark", h("b", key), faint(record ? ` in layout ${layout}, as of index ${count(index)}` : ` has no record, as of index ${count(index)}`)),
+    h("p.remark", h("b.key", exactly(key)), faint(record ? ` in layout ${layout}, as of index ${count(index)}` : ` has no record, as of index ${count(index)}`)),
     record && h("dl.fields", Object.entries(record).map(([name, value]) => field(name, value))),
     tables && h("dl.fields", Object.entries(tables).map(([name, value]) => field(`table ${name}`, value))),
     timers && h("dl.fields", Object.entries(timers).map(([name, value]) => timer(name, value))),
@@ -97,6 +97,11 @@ function found({ key, index, layout, record, tables, timers, awaits_sweep: await
 }
 
 let latestLookUp = 0;
+
+export function forgetLookUp() {
+  latestLookUp++;
+  show("record");
+}
 
 export async function lookUp(key) {
   const own = ++latestLookUp;

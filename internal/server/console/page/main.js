@@ -3,19 +3,28 @@
 import { drawCharts } from "./chart.js";
 import { bar, bytes, clock, count, h, pill, row, seconds, show, toned, wait } from "./dom.js";
 import { showEntries } from "./entries.js";
-import { lookUp, showDeclines, showFailures, showReaders } from "./feed.js";
+import { forgetLookUp, lookUp, showDeclines, showFailures, showReaders } from "./feed.js";
 import { leadOf, notice, showNotices, showSites, showVerdict } from "./replicas.js";
 import { showRehearsal, showUpgrade, showVersions } from "./upgrades.js";
 
 const remembered = 600; // seconds
 const overlap = 4; // seconds that are asked for again, in case a replica was late
-const overdue = 3; // seconds. A survey ends within two, whoever is silent
+const overdue = 3; // seconds. A survey ends sooner, whoever is silent
+const paceOver = 6; // seconds from which the pace of a migration is taken
 const hiddenEvery = 10; // seconds between the surveys of a tab in the background, which shows only its title
 
 const view = { span: 60, end: 0, pointer: -1, seconds: new Map(), marks: [] };
-const history = { versions: [], asOf: "", jobs: [], plan: undefined, reading: null, migrating: new Map(), progress: [], observers: new Map(), span: 0, askedAt: 0 };
+
+// What the page remembers holds for one history of one cluster. Another may come to answer at the same address.
+const afresh = (name) => ({
+  name, versions: [], asOf: "", jobs: [], plan: undefined, reading: null, migrating: new Map(), progress: [], observers: new Map(), span: 0, askedAt: 0,
+});
+let history = afresh(undefined);
 
 const pause = (time) => new Promise((resolve) => setTimeout(resolve, 1000 * time));
+
+// A browser may freeze a hidden tab, and a computer may sleep. What the page heard before then must not pass for the present.
+const sleptSince = (time) => Date.now() / 1000 - time > hiddenEvery + overdue;
 
 async function get(path) {
   const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(10_000) });
@@ -35,15 +44,16 @@ function remember(survey, now) {
   view.end = Math.floor(now - 0.1) - 1; // the last whole second
 }
 
-// No replica names an observer once it has gone, so the page shows it as lost for a while.
-function withLostObservers(members, now) {
-  for (const m of members.filter((m) => !m.voter)) history.observers.set(m.name, { ...m, status: null, seen: now });
+// No replica names an observer once it has gone, so the page shows it as lost for a while. A learner that has gone was removed.
+function withLostObservers(members, lead, now) {
+  for (const m of members.filter((m) => !m.voter)) history.observers.set(m.name, { ...m, status: null, preparation: null, seen: now });
+  for (const { name } of lead.voters?.members ?? []) history.observers.delete(name);
   const lost = (o) => o.seen > now - remembered && !members.some((m) => m.name === o.name);
   return [...members, ...[...history.observers.values()].filter(lost)];
 }
 
 // The list of versions takes a round of consensus, so it is read only when it may have changed.
-async function readVersions(lead) {
+async function readVersions(history, lead) {
   const asOf = [lead.version, !lead.migration, lead.probation?.verdict].join();
   if (asOf === history.asOf) return;
   try {
@@ -54,18 +64,19 @@ async function readVersions(lead) {
   }
 }
 
-// So does the list of jobs. The status has the latest, which is the only one that can change.
-async function readJobs({ job }) {
-  if (job && !history.jobs.some((j) => j.id === job.id)) history.jobs = await get("v1/jobs").then((list) => list.jobs, () => history.jobs);
+// So does the list of jobs. The status has the latest, which is the only one that can change. A retry has the id of the run before it.
+async function readJobs(history, { job }) {
+  if (job && !history.jobs.some((j) => j.index === job.index)) history.jobs = await get("v1/jobs").then((list) => list.jobs, () => history.jobs);
 }
 
-async function readPlan() {
+async function readPlan(history) {
   history.plan = await get("v1/rehearsal").catch(() => undefined);
 }
 
 // readAgreed waits only a moment for what takes a majority, so that a stopped cluster is shown at once. A later refresh shows what came late.
 function readAgreed(lead) {
-  history.reading ??= Promise.all([readVersions(lead), readJobs(lead), readPlan()]).finally(() => (history.reading = null));
+  const into = history;
+  into.reading ??= Promise.all([readVersions(into, lead), readJobs(into, lead), readPlan(into)]).finally(() => (into.reading = null));
   return Promise.race([history.reading, pause(0.5)]);
 }
 
@@ -79,7 +90,8 @@ function followMigration(migration, now) {
     at: seconds(v.activated_at), until: Math.max(history.migrating.get(v.version) ?? 0, seconds(v.activated_at)),
     label: v.restores ? `back to ${v.label}` : v.label || `version ${v.version}`, tone: v.restores ? "warn" : "change",
   }));
-  history.progress = migration ? [...history.progress.slice(-5), { now, converted: migration.converted }] : [];
+  const recent = (p) => p.version === migration.version && p.now > now - paceOver;
+  history.progress = migration ? [...history.progress.filter(recent), { now, version: migration.version, converted: migration.converted }] : [];
   const [first] = history.progress;
   return first && now > first.now ? (migration.converted - first.converted) / (now - first.now) : 0;
 }
@@ -94,7 +106,7 @@ function showFigures(lead, last) {
     records ? ["Records", count(records.rows), bytes(lead.quotas?.find((q) => q.name === "records")?.used_bytes ?? 0)] : ["Records", "–", "not loaded"],
     ["Index", count(lead.index), lead.leader ? `${lead.leader} leads term ${lead.term}` : `no leader in term ${lead.term}`],
   ];
-  show("figures", figures.map(([name, value, note]) => h("div", h("dt.faint", name), h("dd.value", value), h("dd.faint", note))));
+  show("figures", figures.map(([name, value, note]) => h("div", h("dt.faint", name), h(value.length > 24 ? "dd.value.long" : "dd.value", value), h("dd.faint", note))));
 }
 
 function showQuotas({ quotas, alarms }) {
@@ -114,9 +126,18 @@ async function refresh() {
   const lead = leadOf(survey.replicas);
   const now = seconds(lead.time) || asked; // A replica that has heard no majority knows no time.
   Object.assign(history, { span, askedAt: asked });
-  const members = withLostObservers(survey.replicas, now);
+  if ((history.name ??= lead.history) !== lead.history) {
+    history = afresh(lead.history);
+    view.seconds.clear();
+    forgetLookUp();
+  }
+  const members = withLostObservers(survey.replicas, lead, now);
   await readAgreed(lead);
-  const jobs = lead.job ? [...history.jobs.filter((j) => j.index < lead.job.index), lead.job] : [];
+  if (sleptSince(asked)) {
+    history.span = 0; // so that the next survey has the seconds that this one had
+    return;
+  }
+  const jobs = lead.job ? [...history.jobs.filter((j) => j.index < lead.job.index && j.state === "done"), lead.job] : [];
   const migration = conversionOf(lead);
   remember(survey, now);
   const last = view.seconds.get(view.end);
@@ -125,31 +146,45 @@ async function refresh() {
   showFigures(lead, last);
   showQuotas(lead);
   showEntries(lead, jobs);
-  showUpgrade({ ...lead, migration }, followMigration(migration, now));
+  showUpgrade({ ...lead, migration }, members, followMigration(migration, now));
   showRehearsal(history.plan);
   showSites(members, lead, last?.answered ?? 0);
   showDeclines(members);
   showFailures(view);
   showReaders(members);
-  showVersions(history.versions);
+  showVersions(history.versions, lead.version);
   drawCharts(view);
   show("source", `Seen from ${members[0].name} at ${clock(now)} UTC`);
   document.body.classList.remove("stale");
 }
 
-function showStale(why) {
+function showOutOfDate(tone, words, ...notices) {
   document.body.classList.add("stale");
-  document.title = "Rulebook: No connection";
-  show("verdict", pill("bad", "No connection"));
+  document.title = `Rulebook: ${words}`;
+  show("verdict", pill(tone, words));
   show("margin");
-  show("notices", notice("bad", "This page is out of date", `its replica does not answer: ${why}`,
+  show("notices", notices);
+}
+
+function showStale(why) {
+  showOutOfDate("bad", "No connection", notice("bad", "This page is out of date", `its replica does not answer: ${why}`,
     "It keeps trying. The cluster may well be serving, so open another replica's console."));
 }
 
+// wake ends the wait for the next refresh.
+let wake = () => {};
+
+// Each timer here is set after a response. One that is set by another timer would run only once a minute, in a tab that has long been hidden.
 async function keepRefreshing() {
-  const next = pause(1);
-  if (!document.hidden || Math.abs(Date.now() / 1000 - history.askedAt) > hiddenEvery) await refresh().catch((error) => showStale(error.message));
-  next.then(keepRefreshing);
+  for (let began = Date.now() / 1000; ; ) {
+    if (sleptSince(began)) showOutOfDate("plain", "Catching up");
+    began = Date.now() / 1000;
+    await refresh().catch((error) => showStale(error.message));
+    await new Promise((resolve) => {
+      wake = () => resolve(undefined);
+      setTimeout(resolve, 1000 * ((document.hidden ? hiddenEvery : 1) - Math.abs(Date.now() / 1000 - began)));
+    });
+  }
 }
 
 function redraw(change) {
@@ -174,4 +209,7 @@ document.getElementById("look-up").onsubmit = (event) => {
   event.preventDefault();
   lookUp(/** @type {HTMLInputElement} */ (document.getElementById("key")).value);
 };
+document.addEventListener("freeze", () => showOutOfDate("plain", "Not watching"));
+document.addEventListener("resume", () => wake());
+document.addEventListener("visibilitychange", () => wake());
 keepRefreshing();

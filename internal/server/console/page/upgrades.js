@@ -1,6 +1,6 @@
 // Shows the upgrade under way, the last rehearsal, and every version so far.
 
-import { bar, capital, count, date, faint, h, heading, percent, pill, prose, row, sentence, show, some, span, table, toned } from "./dom.js";
+import { bar, bytes, capital, count, date, exactly, faint, h, heading, percent, pill, prose, row, sentence, show, some, span, table, toned } from "./dom.js";
 
 const mostVersions = 50;
 const mostMethods = 3;
@@ -11,11 +11,29 @@ const rules = (v) => `${v.name} ${v.label}`.trim();
 const sum = (list, of) => list.reduce((total, item) => total + of(item), 0);
 
 // pace is in records a second.
-export function showUpgrade({ migration, probation, schedule, version }, pace) {
-  const parts = [migration && migrating(migration, pace), probation && onProbation(probation, version), schedule && scheduled(schedule)].filter(Boolean);
+export function showUpgrade({ migration, probation, schedule, version }, members, pace) {
+  const parts = [
+    ...preparationsOf(members).map(preparing),
+    migration && migrating(migration, pace), probation && onProbation(probation, version), schedule && scheduled(schedule),
+  ].filter(Boolean);
   show("upgrade",
     heading("Upgrade", migration && (migration.paused ? pill("warn", "paused") : migration.stuck ? pill("warn", "records stuck") : pill("change", "migrating"))),
     parts.length ? parts : h("p.faint", version ? "None is under way. Every record is in the active layout." : "No replica has loaded its state yet."));
+}
+
+// A client talks to several replicas, and the one that is furthest on speaks for its module.
+function preparationsOf(members) {
+  const further = (a, b) => Number(b.rehearsing) - Number(a.rehearsing) || b.ready - a.ready || b.received - a.received;
+  return [...Map.groupBy(members.flatMap((m) => m.preparation ?? []), (p) => p.module).values()].map((same) => same.toSorted(further)[0]);
+}
+
+function preparing(p) {
+  const uploading = p.received < p.size;
+  const phase = p.rehearsing ? "rehearsing" : uploading ? "uploading" : p.ready < p.voters ? "compiling" : "compiled";
+  return h("div.part",
+    row(h("b", "Module ", h("code", { title: p.module }, p.module.slice(0, 8))), pill("change", phase)),
+    bar("change", uploading ? p.received / p.size : p.ready / p.voters),
+    row(uploading ? `${bytes(p.received)} of ${bytes(p.size)}` : `${count(p.ready)} of ${some(p.voters, "voter")} ready`, faint("not active yet")));
 }
 
 function migrating(m, pace) {
@@ -63,7 +81,7 @@ const effect = ({ change }) => (change ? toned("warn", `${count(Math.abs(change)
 
 // field shows what a conversion does to one. Its examples are spelled out if it is emptied, and otherwise in a tooltip.
 function field(f) {
-  const examples = (f.examples ?? []).map((e) => `${e.key}: ${[e.before, e.after].filter(Boolean).join(" → ")}`);
+  const examples = (f.examples ?? []).map((e) => `${exactly(e.key)}: ${[e.before, e.after].filter(Boolean).join(" → ")}`);
   const what = { added: "added, set in", removed: "removed, was set in" }[f.kind] ?? "changes in";
   return [
     h("div.row.within.faint", { title: examples.join("\n") }, h("code", f.name),
@@ -130,9 +148,10 @@ function rehearsed({ rehearsal }) {
   return h("span", { title: rehearsal }, toned(verdict === "passed" ? "good" : "warn", verdict), faint(rest));
 }
 
-export function showVersions(versions) {
+// The list may lag behind the number of the active version.
+export function showVersions(versions, active) {
   const rows = versions.slice(-mostVersions).reverse().map((v) => [
-    [h("b", `${v.version} `), !v.last_index && pill("change", "active")], rules(v),
+    [h("b", `${v.version} `), !v.last_index && v.version >= active && pill("change", "active")], rules(v),
     [`${v.layout}`, v.migrated_index > 0 && faint(` · done at ${count(v.migrated_index)}`)],
     `${count(v.first_index)} to ${v.last_index ? count(v.last_index) : "now"}`,
     v.activated_at ? date(v.activated_at) : faint("–"), cause(v), v.by || faint("–"), rehearsed(v),
