@@ -27,6 +27,12 @@ declare -A packages_for=(
 	[zstd]=zstd
 )
 
+# client_packages build, install and lint the generated clients. Most bring no command, so they are looked up by name.
+client_packages=(
+	checkstyle default-jdk-headless libmaven-compiler-plugin-java libmaven-jar-plugin-java maven
+	python3-pip python3-pycodestyle python3-setuptools python3-wheel
+)
+
 apt_get() {
 	local as_root=()
 	((EUID == 0)) || as_root=(sudo)
@@ -38,10 +44,13 @@ install_packages() {
 	for name in "${!packages_for[@]}"; do
 		command -v "$name" || read -ra missing <<<"${missing[*]} ${packages_for[$name]}"
 	done
-	if ((${#missing[@]} == 0)) && command -v promtool; then
-		return
+	for name in "${client_packages[@]}"; do
+		[[ $(dpkg-query -W -f '${db:Status-Status}' "$name") == installed ]] || missing+=("$name")
+	done
+	if ((${#missing[@]} > 0)) || ! command -v promtool; then
+		apt_get update && apt_get install --no-install-recommends "${missing[@]}" && unpack_promtool || return
 	fi
-	apt_get update && apt_get install --no-install-recommends "${missing[@]}" && unpack_promtool
+	install_javascript_checkers
 }
 
 # unpack_promtool does not install the package, since that would start a server.
@@ -54,7 +63,7 @@ install_versitygw() {
 	command -v versitygw || CGO_ENABLED=0 go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 }
 
-# install_javascript_checkers takes them from npm, since Debian's are too old for the console's code.
+# install_javascript_checkers takes them from npm, since Debian's are too old for the console's code and the TypeScript client.
 install_javascript_checkers() {
 	npm install --prefix "$work" --no-audit --no-fund --ignore-scripts typescript@5.9.3 oxlint@1.20.0 @types/node@20.19.43
 }
