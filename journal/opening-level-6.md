@@ -56,11 +56,5 @@ a partial shadow after a job, an inherited one, and probations after a rewrite. 
 
 ## Tests that changed
 
-| Test | Change |
-|---|---|
-| The rolls, `raise.txtar`, `lost-raise.txtar`, and the audit's roll | They start from 1.4.0, with the same steps |
-| `client-of-1.2.0.txtar`, `client-of-1.2.0-meets-parts.txtar`, `TestACallerThatWouldOverlookABlockGetsNoAccount` | Gone with the code for those clients |
-| `harmful-at-level-4.txtar`, `repair-keeps-old-rows.txtar`, `kafka-lifts-only-with-a-note.txtar`, `removal-waits-at-level-4.txt` | Gone, since each needs a cluster that serves at level 4 |
-| `batch-of-1.3.0.txtar`, `successor.txtar`, `signer-revoked-by-1.2.0.txtar`, `folders-of-1.0.0.txtar`, `repair-x-level-4.txt` | They keep the stored data, and lose the steps that mixed releases or served level 4 |
-| Four tests of rehearsals | They lose their halves for level 4, and for replicas before 1.4.0 |
-| `TestAFileFromBeforeTheRaiseIsKnownInAnotherSpelling` | Gone. [No program can pass it](bugs/batch-from-before-the-raise-runs-again.md), and no cluster of this release begins such a file |
+[Those that are gone](retired-tests.md) have their own list. The rolls now start from 1.4.0, with the same steps. The scripts that make stored data with an older release keep that,
+and lose the steps that mixed releases or served level 4. `repair-keeps-old-rows.txtar` relied on a limit of level 4, and now reads from the status what each repair keeps.
