@@ -21,3 +21,10 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestACopyAtAGatewayOfRelease130GetsTheFirstAnswer`, `earlier-gateway.txtar` | Gateways before 1.4.0 are not supported. `successor.txtar` has the same case for one of 1.4.0 |
 | `TestTheTermsOutlastAShortOutageUnderRelease130sRules`, `TestTermsThatChangedDuringARollbackReplaceTheStoredOnesOnce`, `terms-after-a-rollback.txtar`, `stored-rules.txtar` | The gateway no longer serves the rules of 1.3.0: `TestAGatewayDoesNotStartOnTheRulesOfRelease130` |
 | `TestALineThatRelease130SentWholeGoesWholeAfterALoss`, `TestNoExporterGoesBackToASplitThatRelease130HasEnded`, `TestRelease130CannotFollowALiftedCursor` | Exporters before 1.4.0 are not supported, and [no program can tell that one has run](an-old-exporter-leaves-no-trace.md). `TestALiftedCursorOfRelease140IsFollowed` reads the cursor that the last one saved |
+| `from-1.3.0.txtar`, `rehearsal-beside-1.3.0.txtar`, `beside-level-3.txtar` | They start one release later, with the same steps, as `from-1.4.0.txtar`, `rehearsal-beside-1.4.0.txtar` and `beside-level-4.txtar` |
+| `client-of-1.2.0.txtar`, `client-of-1.2.0-meets-parts.txtar`, `TestACallerThatWouldOverlookABlockGetsNoAccount` | They tested the code for clients of 1.2.0, which [is gone](opening-level-6.md) |
+| `harmful-at-level-4.txtar`, `removal-waits-at-level-4.txt` | They needed a cluster that serves at level 4. `beside-level-4.txtar` shows that this release orders no command there |
+| `TestARaiseIsRefusedIfItWouldStopNewRecords` | The check has moved. `TestARaiseIsHeldUpIfItWouldStopNewRecords` has the same cases, and `small-disk-of-1.3.0.txtar` runs it on real programs |
+| `TestAnEarlierReplicaNeitherForksNorPassesARehearsal`, `TestOnlyReplicasOfOneReleaseMustAgree` | No replica before 1.4.0 rehearses beside this release, so all must agree: `TestReplicasThatCompareWritesDifferentlyBlockARehearsal`, `TestReplicasThatDisagreeBlockARehearsal` |
+| `TestTimersThatWereLeftOutAreNoPass` | Its half for level 4 is gone. The other is `TestTheTimersOfLargeKeysAreAllFollowed` |
+| `TestAFileFromBeforeTheRaiseIsKnownInAnotherSpelling` | It was an open bug. [No program can pass it](bugs/batch-from-before-the-raise-runs-again.md), and no cluster of this release begins such a file |
