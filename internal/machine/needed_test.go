@@ -67,7 +67,8 @@ func eachCareer(t *testing.T, seeds uint64, search func(c *career, g Genesis)) {
 	for level := release.LowestServed; level <= release.Highest; level++ {
 		for seed := range seeds {
 			loader := &tokens{variants, func(protocol.Hash) error { return nil }}
-			search(&career{t: t, rng: rand.New(rand.NewPCG(seed, 0)), loader: loader}, Genesis{Seed: seed, Voters: 1, Level: level, Module: []byte{'m', 0}})
+			g := Genesis{Seed: seed, Voters: 1, Level: level, Module: []byte{'m', 0}, Trusted: []string{"shop0", "shop1"}}
+			search(&career{t: t, rng: rand.New(rand.NewPCG(seed, 0)), loader: loader}, g)
 		}
 	}
 }
