@@ -71,7 +71,8 @@ func (a *Archive) refuseUnsigned(ctx context.Context, name string, index uint64)
 	return flaw(Unsigned, name, "no archiver that the credentials know has signed it, so it may be forged")
 }
 
-// A segment's signature is the first field of its header, where release 1.4.0 ignores it. It covers the segment as that would be without it.
+// A segment's signature is the first field of its header, where release 1.4.0 ignores it.
+// It covers the segment as that would be without it.
 const signatureStart, signatureEnd = `{"signature":`, "},"
 
 // sign returns a segment's bytes, before their checksum, with a signature.
@@ -103,7 +104,8 @@ func (a *Archive) checkSegment(ctx context.Context, s *segment) error {
 	return a.refuseUnsigned(ctx, s.name(), s.Index)
 }
 
-// A snapshot stays an ordinary backup, so its signature lies apart. That is named after its hash, since two archivers may save one state in different bytes.
+// A snapshot stays an ordinary backup, so its signature lies apart.
+// That is named after its hash, since two archivers may save one state in different bytes.
 var isSignatureName = regexp.MustCompile(`^` + signatureFolder + `/\d{12}_\d+_[0-9a-f]{64}$`)
 
 func signatureName(segment, index uint64, sum string) string {
@@ -281,5 +283,6 @@ func (s *State) checkResult(ctx context.Context, until node.Until) error {
 	if must, err := s.archive.mustBeSigned(ctx, math.MaxUint64, until); !must {
 		return err
 	}
-	return flaw(Unsigned, cmp.Or(s.unsignedSnapshot, s.unsignedSegment), "the archive ends before the cluster was raised to format level 6, so it may be forged")
+	object := cmp.Or(s.unsignedSnapshot, s.unsignedSegment)
+	return flaw(Unsigned, object, "the archive ends before the cluster was raised to format level 6, so it may be forged")
 }

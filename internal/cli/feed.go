@@ -119,7 +119,8 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 		defer archived.close()
 		err := c.print(archived.parts(ctx, query))
 		if errors.Is(err, archive.ErrTooEarly) {
-			return fmt.Errorf("%w\nIt never had the earlier writes, or has pruned them. Leave out --after to read all that it has, and take the state before that from `rulebook export --from %s --until-index` that index", err, c.Archive)
+			return fmt.Errorf("%w\nIt never had the earlier writes, or has pruned them. Leave out --after to read all that it has, "+
+				"and take the state before that from `rulebook export --from %s --until-index` that index", err, c.Archive)
 		}
 		return err
 	}

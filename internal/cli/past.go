@@ -67,9 +67,11 @@ func (c *cutoff) openBackup(path string) (*os.File, error) {
 	file.ReadAt(head, 0) // The backup's reader reports any failure.
 	switch {
 	case bytes.HasPrefix(head, []byte(`{"key":`)):
-		err = fmt.Errorf("%s is an export, not a backup: it has the records, but neither the rules nor the receipts. Use a file from `rulebook backup`, or an archive", path)
+		err = fmt.Errorf("%s is an export, not a backup: it has the records, but neither the rules nor the receipts. "+
+			"Use a file from `rulebook backup`, or an archive", path)
 	case text.CheckUncompressed(head) != nil:
-		err = fmt.Errorf("%s is compressed, as an export may be, and is not a backup. Use a file from `rulebook backup`, or an archive. If you compressed a backup, decompress it", path)
+		err = fmt.Errorf("%s is compressed, as an export may be, and is not a backup. "+
+			"Use a file from `rulebook backup`, or an archive. If you compressed a backup, decompress it", path)
 	case c.chosen():
 		err = fmt.Errorf("%s is a backup, which holds one state: only an archive can be taken to an index, a time or a version", path)
 	default:
@@ -110,7 +112,8 @@ func (c *cutoff) replay(ctx context.Context, out *output, checker archiveChecker
 		return nil, err
 	}
 	if active := replay.Catalog().Active(); active.Number > 1 && active.First == until.Index+1 {
-		out.say("Command %s activated version %d, so this state has that. For the last state under version %d, give --before-version %[2]d.", count(until.Index), active.Number, active.Number-1)
+		out.say("Command %s activated version %d, so this state has that. For the last state under version %d, give --before-version %[2]d.",
+			count(until.Index), active.Number, active.Number-1)
 	}
 	return replay, nil
 }
@@ -159,7 +162,8 @@ func advance(ctx context.Context, out *output, state *archive.State, until node.
 	reached, err := state.Advance(ctx, until, emit)
 	_, flawed := errors.AsType[*archive.Flaw](err)
 	if err == nil && state.Unsigned() {
-		out.say("Warning: this rests on a part of the archive that is not signed, as none was before release 1.5.0. Whoever could write to the store could have forged it.")
+		out.say("Warning: this rests on a part of the archive that is not signed, as none was before release 1.5.0. " +
+			"Whoever could write to the store could have forged it.")
 	}
 	switch {
 	case isUnsigned(err):

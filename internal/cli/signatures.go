@@ -59,7 +59,8 @@ func (f unsignedFlag) checkerFor(t *target, out *output) archiveChecker {
 			from, err = live.SignedFrom(context.Background())
 		}
 		if err != nil {
-			out.say("Warning: part of the archive is unsigned, and neither the credentials nor a replica say whether the cluster has reached format level 6. If it has, that part may be forged.")
+			out.say("Warning: part of the archive is unsigned, and neither the credentials nor a replica say " +
+				"whether the cluster has reached format level 6. If it has, that part may be forged.")
 		}
 		return from
 	})
@@ -101,7 +102,8 @@ func adviseOnUnsigned(err error) error {
 	if !isUnsigned(err) {
 		return err
 	}
-	return fmt.Errorf("%w\nGive --credentials the latest folder of the archive's own cluster. If you trust all who could write to its store, --allow-unsigned checks nothing", err)
+	return fmt.Errorf("%w\nGive --credentials the latest folder of the archive's own cluster. "+
+		"If you trust all who could write to its store, --allow-unsigned checks nothing", err)
 }
 
 // noteSignedFrom lets the operator's credentials refuse a forged archive even when the cluster is gone.

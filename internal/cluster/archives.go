@@ -71,7 +71,8 @@ func (l Lineage) Has(clusterID string) bool {
 type Signature struct {
 	Certificate []byte `json:"certificate"`
 	Value       []byte `json:"value"`
-	// Lineage is the signer's. No check believes it. It is for a cluster that is restored with no credentials at hand, whose own must later check this archive.
+	// Lineage is the signer's. No check believes it.
+	// It is for a cluster that is restored with no credentials at hand, whose own must later check this archive.
 	Lineage Lineage `json:"lineage"`
 }
 

@@ -91,9 +91,10 @@ func rootOf(r *http.Request) string {
 // checkFailure lets only the server itself say that an object is missing, or that a request is refused.
 func checkFailure(r *http.Request, reply *http.Response) error {
 	isRepeated := reply.StatusCode >= http.StatusInternalServerError || reply.StatusCode == http.StatusTooManyRequests
-	hasNoBody := r.Method == http.MethodHead // see explainHead
-	isHarmless := reply.StatusCode == http.StatusPreconditionFailed || r.URL.Query().Has("location") && reply.StatusCode == http.StatusForbidden
-	if isRepeated || hasNoBody || isHarmless {
+	hasNoBody := r.Method == http.MethodHead                                                 // see explainHead
+	isTaken := reply.StatusCode == http.StatusPreconditionFailed                             // after which the writer looks for itself
+	hidesRegion := reply.StatusCode == http.StatusForbidden && r.URL.Query().Has("location") // which the library then guesses
+	if isRepeated || hasNoBody || isTaken || hidesRegion {
 		return nil
 	}
 	return checkDocument(r, reply, "Error")

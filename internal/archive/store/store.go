@@ -1,6 +1,7 @@
 // Package store keeps the files of an archive, in a folder or in an S3 bucket.
 //
-// An object appears whole or not at all, and is durable once it has appeared. None may begin with "<", which is how a server's error page is known.
+// An object appears whole or not at all, and is durable once it has appeared.
+// None may begin with "<", which is how a server's error page is known.
 package store
 
 import (
