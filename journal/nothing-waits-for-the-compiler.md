@@ -35,10 +35,22 @@ would bring in, for at least two steps, and on to the first proven version. Each
 | Compile all staged modules before serving | Up to eight more compilations at each restart, for modules that will seldom run |
 | Keep the whole way back | Every save under `dev` adds an unproven version, so a restart would compile dozens. Four at each end are kept, and fewer below 8 GiB |
 
+## What it costs
+
+A restart compiles three modules where it compiled one. A lone voter with three versions of 2.4 MB and almost no records was restarted alternately with each binary, on four cores that other programs kept busy:
+
+| | Seconds until it served |
+|---|---|
+| Release 1.4.0 | 1.21, 1.46, 1.03 |
+| Now | 1.78, 1.75, 2.15 |
+
+A large state should hide that behind its load, and one core should take three times as long. Neither was measured. A replica also keeps one more module, of about 100 MB.
+
 ## What holds it
 
 `TestNoCommandRunsAModuleThatWasNotNeededInTime` takes a machine through random upgrades, repairs, schedules, jobs, timers, probations and rollbacks, at each level that is served.
 Its host lets go of a module as soon as the list allows, and fails any load of one that it lacks. `TestNoReplicaThatServesWaitsForTheCompiler` does the like with whole replicas, slow compilers and restarts.
+The first fails if the way back is cut to two steps, or to the first proven version. The second fails if a replica serves early, or keeps its old votes.
 
 ## What is left
 

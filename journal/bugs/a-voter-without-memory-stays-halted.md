@@ -17,4 +17,7 @@ Four did so together, and calls stopped until an operator restarted them.
 I first meant to halt as before, and load the snapshot again later. That takes as long as a restart, and needs more memory just when there is none.
 If Go's own heap cannot grow, the process still ends, and its supervisor starts it again.
 
+With three real voters under load, each limited to 12 MiB beyond its size for about four seconds, all three met the shortage. Two went on as soon as the limit was lifted, and the cluster served again. The third had ended, since its heap had to grow.
+In two other tries, in which the limit was lower or a compilation was under way, two of the three ended that way before any met the shortage.
+
 **Tests.** `TestATurnThatFindsNoMemoryRunsAgainWithTheSameResults` refuses a quarter of all loads, and compares the machine with a sound one. `TestVotersGoOnByThemselvesAfterAShortageOfMemory` refuses all voters at once.
