@@ -15,11 +15,12 @@ import (
 // A twin runs the rules and the model side by side.
 type twin struct {
 	*testing.T
-	book     *sdktest.Book
-	ledger   *model.Ledger
-	random   *rand.Rand
-	modelled map[string][]string // the steps of each key, and its events
-	seen     map[string]bool     // the steps, events, outcomes and reasons that have come up
+	book        *sdktest.Book
+	ledger      *model.Ledger
+	random      *rand.Rand
+	modelled    map[string][]string // the steps of each key, and its events
+	provisioned []string            // IMSIs from before v6
+	seen        map[string]bool     // the steps, events, outcomes and reasons that have come up
 }
 
 // The model runs each step at its instant, and the book only when a call touches its key, or at the end.
@@ -32,6 +33,7 @@ func TestYearsOfBusinessAreAsTheModelSays(t *testing.T) {
 		}
 		w.ledger.Publish, w.ledger.Caller = w.note, "network"
 		w.call(&model.ProvisionArgs{First: 1, Count: 4, Seed: seed, LowPPM: 500_000})
+		w.provisioned = []string{statement(w.book, "1").IMSI, statement(w.book, "2").IMSI}
 		for _, number := range []int{6, 5, 7, 6} {
 			w.upgrade(number)
 			for range 1000 {
@@ -81,7 +83,7 @@ func (w *twin) step() {
 
 func (w *twin) anyCall() model.Args {
 	name := func() string { return oneOf(w, "1", "2", "3", "4", "001011", "") } // one account shares its key with a SIM
-	imsi := oneOf(w, "001011", "001012", "001013", "001014", "00101", "00101x")
+	imsi := oneOf(w, "001011", "001012", "001013", "001014", "00101", "00101x", "001090000000001", w.provisioned[0], w.provisioned[1])
 	offer := oneOf(w, "", "data-month", "talk-month", "text-month", "data-day", "tea")
 	at := w.book.Now().Unix() + oneOf[int64](w, -5, 1, 2, 60, 30*86400, 365*86400, 365*86400+1)
 	use := []model.ServiceUse{{
