@@ -122,6 +122,7 @@ func (m *Machine) hear(by outcomes.Party, o *order, e *execution) (err error) {
 		m.tally.Failures++
 		var failure outcomes.Failure
 		failure, err = m.examine(by, o, e)
+		failure.Time = m.time
 		var isJump bool
 		finding, isJump = p.Failed(position, by, failure, v.Probation.Terms)
 		if isJump {

@@ -165,6 +165,14 @@ func TestAProbationJudgesByWhoFails(t *testing.T) {
 		"a sole caller, after a rewrite":        {"upgrade _2, upgrade d2, x errs 500", "cut short, " + alarm},
 		"a spoilt row, after a rewrite":         {usual + "upgrade _2, upgrade d2, x poisons 1 k, gy pays 500 k", "cut short, " + alarm},
 		"one caller, in a rewrite":              {usual + "upgrade d2, x errs 500, x is-declined 500", alarm},
+		"a caller that falls silent":            {"x joins 1, a pays 50, upgrade p1, a pays 500, wait 59s, a pays 1", alarm},
+		"one that stays silent":                 {"x joins 1, a pays 50, upgrade p1, a pays 500, wait 1m, a pays 1", back},
+		"one that stays silent, at a high rate": {"x joins 1, a pays 50, upgrade p1, a pays 11000, wait 1m, a pays 1", back},
+		"one that calls in time":                {usual + "upgrade d1, x hits-the-new-price 11000, a pays 1, wait 1m, x hits-the-new-price 9", alarm},
+		"one caller, right after a rollback":    {usual + "upgrade p1, gy pays 11, upgrade d1, x hits-the-new-price 500", back + ", " + alarm},
+		"a flood, right after a rollback":       {usual + "upgrade p1, gy pays 11, x looks 1, upgrade p1, x looks 10000", back + ", running"},
+		"usual failures, and then trust":        {"a/b pays 1000, a/b errs 100, upgrade d1, a/b pays 500, a/b errs 40, trust a, trust b, a errs 1", "running"},
+		"those of a sixteenth name":             {"c* pays 15000, a pays 1000, a errs 100, trust a, upgrade d1, a pays 500, a errs 40", "running"},
 		"no proven rules excuse anything":       {"upgrade p2, upgrade p2, gy pays 101", "cut short, failed"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -193,6 +201,8 @@ func TestAProbationBeginsAgainAtTheRaise(t *testing.T) {
 		before + "d1, x errs 50, x hits-the-new-price 5, raise, x hits-the-new-price 500": "running inconclusive",
 		before + "n1, gy pays 40, raise, trust gy, gy pays 80":                            "running",
 		before + "n1, gy pays 40, raise, trust gy, gy pays 81":                            "failed, back to 1",
+		"a pays 50, raise, a pays 50, upgrade p1, a pays 101":                             "failed, back to 1",
+		"gy pays 50, raise, trust gy, upgrade d1, x hits-the-new-price 500":               "running inconclusive",
 		before + "p1, raise, a/b pays 40":                                                 "failed, back to 1",
 	} {
 		l := startTill(t, 5)

@@ -15,6 +15,7 @@ func (c *Counts) EachNumber(visit func(*uint32)) {
 	for i := range c.Roster {
 		visit((*uint32)(&c.Roster[i]))
 	}
+	visit((*uint32)(&c.Called))
 	for i := range c.Recent {
 		split(&c.Recent[i])
 	}

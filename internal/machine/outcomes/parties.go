@@ -30,26 +30,33 @@ func (s *Split) Total() (total protocol.Outcomes) {
 // Calls change them in place, so a state that is to last needs a copy.
 type Counts struct {
 	Roster    [parties]Caller // the first caller of each untrusted party, or 0
+	Called    PartySet        // those that have called under the active version, and if it came without a probation, those known before
 	Recent    []Split         // the active version's latest calls; empty until its first
 	Probation *Probation      // nil unless one runs, or has failed and left its version active
 }
 
 // PartyOf returns an untrusted caller's party, which is the same for as long as a version is active.
 func (c *Counts) PartyOf(by Caller) Party {
-	for p := Trusted + 1; p < parties; p++ {
-		if c.Roster[p] == by {
-			return p
-		}
+	p := c.placeOf(by)
+	if c.Roster[p] == 0 {
+		c.Roster[p] = by
 	}
-	if free := slices.Index(c.Roster[1:], 0); free >= 0 {
-		c.Roster[1+free] = by
-		return Party(1 + free)
+	return p
+}
+
+// placeOf returns the party that a caller has, or else a free one, or else the one that it shares.
+func (c *Counts) placeOf(by Caller) Party {
+	for _, first := range [...]Caller{by, 0} {
+		if at := slices.Index(c.Roster[1:], first); at >= 0 {
+			return Party(1 + at)
+		}
 	}
 	return Party(1 + by%(parties-1))
 }
 
 // Remember counts a call, for the next version to be compared with. Each party's counts fade by themselves, so a flood pushes out no other's.
 func (c *Counts) Remember(method int, by Party, call protocol.Outcomes) {
+	c.Called = c.Called.With(by)
 	o := &c.Recent[method][by]
 	*o = o.Plus(call)
 	if o.Calls >= remembered {
@@ -57,43 +64,36 @@ func (c *Counts) Remember(method int, by Party, call protocol.Outcomes) {
 	}
 }
 
-// Trust moves a caller's earlier calls to the trusted party, since its later ones will be compared with them.
+// Trust adds a caller's earlier calls to those of the trusted party, since its later ones will be compared with them.
+// Its old party keeps them too, as the measure of the calls that it has had already, and of any callers that share it.
 func (c *Counts) Trust(by Caller) {
-	p := slices.Index(c.Roster[:], by)
-	if p < 0 {
-		return
-	}
-	move := func(s *Split) { s[Trusted], s[p] = s[Trusted].Plus(s[p]), protocol.Outcomes{} }
+	c.Called = c.Called.With(Trusted)
+	p := c.placeOf(by)
+	add := func(s *Split) { s[Trusted] = s[Trusted].Plus(s[p]) }
 	for i := range c.Recent {
-		move(&c.Recent[i])
+		add(&c.Recent[i])
 	}
 	if c.Probation != nil {
 		for i := range c.Probation.Methods {
-			move(&c.Probation.Methods[i].Before)
+			add(&c.Probation.Methods[i].Before)
 		}
 	}
 }
 
-// known returns the parties that have called under the active version, or under one whose probation it carries on.
-func (c *Counts) known() (known PartySet) {
-	if c.Probation != nil {
-		known = c.Probation.Known
+// known returns the parties that the next version may expect calls from.
+func (c *Counts) known() PartySet {
+	if c.Probation == nil {
+		return c.Called
 	}
-	for i := range c.Recent {
-		for p, o := range &c.Recent[i] {
-			if o.Calls > 0 {
-				known = known.With(Party(p))
-			}
-		}
-	}
-	return known
+	return c.Called | c.Probation.Known
 }
 
-// Next returns the counts with which the next version begins, if it has no probation. It frees the parties that have not called.
+// Next returns the counts with which the next version begins, if it has no probation. It frees the parties that are not known.
+// The rest stay known, since such a version may be replaced before they call again, as after a rollback.
 func (c *Counts) Next() Counts {
-	next, known := Counts{Roster: c.Roster}, c.known()
+	next := Counts{Roster: c.Roster, Called: c.known()}
 	for p := range Party(parties) {
-		if !known.has(p) {
+		if !next.Called.has(p) {
 			next.Roster[p] = 0
 		}
 	}
@@ -105,7 +105,7 @@ func (c *Counts) Next() Counts {
 func (c *Counts) NextOnProbation(limits Limits, now int64, earlier []int) Counts {
 	next, unproven := c.Next(), c.Probation
 	next.Probation = &Probation{Limits: limits, Began: now, Known: c.known(), Methods: make([]Comparison, len(earlier))}
-	next.Probation.Accustomed = next.Probation.Known != 0
+	next.Called, next.Probation.Accustomed = 0, next.Probation.Known != 0
 	if unproven != nil {
 		next.Probation.Writes = unproven.Writes
 	}
@@ -123,7 +123,7 @@ func (c *Counts) NextOnProbation(limits Limits, now int64, earlier []int) Counts
 
 // CopyInto returns a copy, in the memory of spare. The two share their writes, to which a call only appends.
 func (c *Counts) CopyInto(spare Counts) Counts {
-	clone := Counts{Roster: c.Roster, Recent: append(spare.Recent[:0], c.Recent...)}
+	clone := Counts{Roster: c.Roster, Called: c.Called, Recent: append(spare.Recent[:0], c.Recent...)}
 	if c.Probation == nil {
 		return clone
 	}

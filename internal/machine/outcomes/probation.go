@@ -11,18 +11,19 @@ import (
 //  1. Each party's calls are counted apart, and compared with that party's own earlier calls. Only its first Window calls count.
 //  2. The version is at fault if a limit is passed without any one untrusted party. The limits are the failures that the terms allow,
 //     and a jump in one method's failures or declines.
-//  3. It is at fault too if more failures than allowed are of calls that the earlier rules pass, and are nearly all the calls of every known party.
+//  3. It is at fault too if more failures than allowed are of calls that the earlier rules pass, and are nearly all the calls of every party.
+//     A known party that has yet to call is waited for, but only in the first minute. Meanwhile calls beyond the Window count too.
 //  4. If a limit is passed in any other way, the probation is inconclusive. The count goes on, or one caller could end it so.
 //  5. It is over after Window calls without any one untrusted party.
 //     If there may be others to wait for, that party's calls count only after an hour.
 //
 // So under rule 2 the others must pass a limit by themselves, and no party can take their evidence away.
-// Under rule 3 it decides alone only if nobody else calls.
+// Under rule 3 it decides alone only if nobody else calls in time.
 type Probation struct {
 	Limits     Limits
 	Began      int64    // in logged time
-	Known      PartySet // those that have called under this version or the one before
-	Accustomed bool     // the one before had calls, so Known says who uses the cluster
+	Known      PartySet // those that have called under this version, or were known when it came
+	Accustomed bool     // some were known then, so Known says who uses the cluster
 	Parties    [parties]Standing
 	Methods    []Comparison
 	Writes     []Write // see writes.go
@@ -45,6 +46,8 @@ type Comparison struct {
 const (
 	// othersAwaited is for how long one party's calls cannot end a probation.
 	othersAwaited = int64(time.Hour)
+	// silenceAwaited is for how long a party that does not call keeps a version that fails all who do.
+	silenceAwaited = int64(time.Minute)
 	// nearlyAll is the share of rule 3.
 	nearlyAll = Whole * 9 / 10
 	// spareNewDeclines are put down to chance.
@@ -63,15 +66,16 @@ const (
 
 // A Failure is what is known of a failed call.
 type Failure struct {
+	Time       int64 // logged
 	Source     Party // on whose word it rests
 	Counts     bool  // towards a jump
 	Unexcused  bool  // against the terms too, since no proven rules fail it
 	Regression bool  // the earlier rules pass it
 }
 
-// Hears reports whether a party's next call counts, by rule 1.
+// Hears reports whether a party's next call counts, by rules 1 and 3.
 func (p *Probation) Hears(by Party, terms protocol.Terms) bool {
-	return p.Parties[by].Calls < terms.Window
+	return p.Parties[by].Calls < terms.Window || p.failsAllWhoCall(terms)
 }
 
 // Count adds one call. Failed or Declined must follow, if it ended so.
@@ -95,23 +99,33 @@ func (p *Probation) Failed(method int, by Party, f Failure, terms protocol.Terms
 		p.Parties[by].Regressions++
 	}
 	_, failures := weigh(func(q Party) int64 { return int64(p.Parties[q].Failures) })
-	if failures > int64(terms.Allowed) || p.failsEverybody(terms) {
+	if failures > int64(terms.Allowed) || p.failsAllWhoCall(terms) && !p.awaitsAnother(f.Time) {
 		return AtFault, false
 	}
 	finding = c.failuresJump(p.Limits)
 	return finding, finding != Nothing
 }
 
-// failsEverybody is rule 3.
-func (p *Probation) failsEverybody(terms protocol.Terms) bool {
+// failsAllWhoCall is rule 3, without its wait.
+func (p *Probation) failsAllWhoCall(terms protocol.Terms) bool {
 	var regressions int64
-	for q, s := range p.Parties {
-		if p.Known.has(Party(q)) && shareOf(s.Regressions, max(s.Calls, 1)) < nearlyAll {
+	for _, s := range &p.Parties {
+		if s.Calls > 0 && shareOf(s.Regressions, s.Calls) < nearlyAll {
 			return false
 		}
 		regressions += int64(s.Regressions)
 	}
 	return regressions > int64(terms.Allowed)
+}
+
+// awaitsAnother reports whether rule 3 waits for some party, at a logged time.
+func (p *Probation) awaitsAnother(now int64) bool {
+	for q, s := range &p.Parties {
+		if s.Calls == 0 && p.Known.has(Party(q)) {
+			return now-p.Began < silenceAwaited
+		}
+	}
+	return false
 }
 
 // failuresJump allows each party twice its earlier share of failures. A party with few calls may have been lucky,
