@@ -47,3 +47,7 @@ It asks only if none has been written 15 s before the last window ends. No statu
 
 `--source` built the other release's rules too, and checked them against our model. That held only while the rules never changed, and they now do. It builds our rules on that release's SDK, with its `rulebook`.
 A gain in the SDK or the compiler therefore still shows against the reference, and a gain in Lanterna's own code does not.
+
+## A race that the floor uncovered
+
+The drill refused any cluster that held a record, but a Diameter gateway stores its terms in one as it starts. `--via gy` seems to have passed only by looking first, and waiting for the stations made it lose. It now allows that one record.
