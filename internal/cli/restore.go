@@ -118,6 +118,11 @@ func (c *restoring) restore(ctx context.Context, out *output, place, dir string,
 		out.say("The timers wait for `rulebook timers resume`, and any migration or job for `rulebook migration resume`. A call still runs those of its keys.")
 		replay.Pause()
 	}
+	if !exists(filepath.Join(dir, cluster.AuthorityFolder)) { // a development cluster has no credentials
+		if err := replay.Trust(cluster.Developer); err != nil {
+			out.say("Warning: this copy does not trust its own caller: %v", err)
+		}
+	}
 	text, _ := json.Marshal(point) // plain data cannot fail
 	if err := durable.OS.WriteFile(filepath.Join(dir, cluster.RestoredFile), append(text, '\n'), 0o644); err != nil {
 		return point, err

@@ -45,17 +45,28 @@ func (m *Machine) setTrust(name string, trusted bool) {
 		m.refuse(protocol.WrongLevel, "%s", NoTrustYet(u.level))
 		return
 	}
-	stem := u.stemOf([]byte(name))
 	if trusted {
-		if err := u.addTrusted(name); err != nil {
+		if err := m.TrustCaller(name); err != nil {
 			m.refuse(protocol.BadArguments, "%v", err)
-			return
 		}
-		m.counts.Trust(hashCaller(stem, m.seed))
-	} else if at := slices.Index(u.trusted, string(stem)); at >= 0 {
+	} else if at := slices.Index(u.trusted, string(u.stemOf([]byte(name)))); at >= 0 {
 		u.trusted = slices.Delete(slices.Clone(u.trusted), at, at+1)
+		m.publish(u)
 	}
+}
+
+// TrustCaller changes nothing below level 6, or if the name is trusted already. A restore calls it too, and then it takes no index.
+func (m *Machine) TrustCaller(name string) error {
+	u := *m.upgrades
+	if !release.ProbationJudgesCallers.At(u.level) {
+		return nil
+	}
+	if err := u.addTrusted(name); err != nil || len(u.trusted) == len(m.upgrades.trusted) {
+		return err
+	}
+	m.counts.Trust(hashCaller(u.stemOf([]byte(name)), m.seed))
 	m.publish(u)
+	return nil
 }
 
 // NoTrustYet says why a cluster at a lower level can trust no caller.

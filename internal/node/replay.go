@@ -237,6 +237,9 @@ func (r *Replay) CancelSchedule() { r.machine.Unschedule() }
 // Pause pauses the timers and the sweep. Like CancelSchedule, it comes last.
 func (r *Replay) Pause() { r.machine.PauseBackground() }
 
+// Trust trusts a caller, if the state's level can. Like CancelSchedule, it comes last.
+func (r *Replay) Trust(name string) error { return r.machine.TrustCaller(name) }
+
 // WriteBackup writes the state as a snapshot's file.
 func (r *Replay) WriteBackup(w io.Writer) error { return r.WriteBackupFor(w, "") }
 
