@@ -23,6 +23,7 @@ const show = "RULEBOOK_SHOW_BUGS"
 
 // Bug runs the test again in a process of its own, which a panic may end, and returns true. It fails the test
 // unless that run fails with output that matches sign. In that other process it returns false, so that the test goes on.
+// If that run is skipped, so is the test.
 func Bug(t *testing.T, sign string) bool {
 	t.Helper()
 	if os.Getenv(show) != "" {
@@ -32,9 +33,13 @@ func Bug(t *testing.T, sign string) bool {
 	for i, name := range names {
 		names[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
-	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(names, "/"), fmt.Sprint("-test.short=", testing.Short()))
+	flags := []string{"-test.v", "-test.run=" + strings.Join(names, "/"), fmt.Sprint("-test.short=", testing.Short())}
+	again := exec.CommandContext(t.Context(), os.Args[0], flags...)
 	again.Env = append(os.Environ(), show+"=1")
 	output, err := again.CombinedOutput()
+	if err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" (") {
+		t.Skipf("%s", output)
+	}
 	if err := judge(output, err, sign); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}

@@ -14,6 +14,14 @@ func TestAKnownFailureIsExpected(t *testing.T) {
 	})
 }
 
+func TestATestThatIsSkippedIsNotTakenForAFix(t *testing.T) {
+	if Bug(t, "never printed") {
+		t.Error("it was not skipped")
+		return
+	}
+	t.Skip("as a script is in a short run")
+}
+
 func TestAnythingElseBreaksTheBuild(t *testing.T) {
 	if judge([]byte("as known"), nil, "as known") == nil {
 		t.Error("a test that passes was accepted")

@@ -24,8 +24,9 @@ var (
 	addedTestFunction = regexp.MustCompile(`(?m)^\+func ((?:Test|Fuzz)\w+)`)
 	// scriptFile matches the tests that are files: scripts, the simulator's stories, the machine's scenarios and reproductions.
 	scriptFile = regexp.MustCompile(`(?m)^(?:.*\.txtar|.*/(?:stories|scenarios|meetings|govern/testdata|trials/testdata)/.*|.*/known/testdata/[^/\n]*-.*\.py)$`)
-	retiredRow = regexp.MustCompile(`(?m)^\| ([^|\n]+) \| [^|\s][^\n]*\|$`)
+	retiredRow = regexp.MustCompile(`(?m)^\| ([^|\n]+) \| ([^|\s][^\n]*)\|$`)
 	quoted     = regexp.MustCompile("`([^`]+)`")
+	quotedTest = regexp.MustCompile("`((?:Test|Fuzz)\\w+|[\\w.-]+\\.(?:txtar|txt))`")
 )
 
 // tally counts tests by name alone, so that one may move to another package.
@@ -49,6 +50,9 @@ func (c tally) addScripts(paths string) tally {
 
 // TestNoTestVanishes notices a test that was deleted, renamed or overwritten, even one that came after the last release.
 func TestNoTestVanishes(t *testing.T) {
+	if exec.Command("git", "cat-file", "-e", lastRelease+":go.mod").Run() != nil {
+		t.Skip("this copy of the source lacks that commit")
+	}
 	expected := tally{}.
 		addFunctions(testFunction, git(t, "grep", "-h", "^func ", lastRelease, "--", "*_test.go")).
 		addScripts(git(t, "ls-tree", "-r", "--name-only", lastRelease))
@@ -63,20 +67,29 @@ func TestNoTestVanishes(t *testing.T) {
 	for _, file := range filesEnding(t, "_test.go") {
 		present.addFunctions(testFunction, text(t, file))
 	}
+	retired := tally{}
 	for _, row := range retiredRow.FindAllStringSubmatch(text(t, retiredTests), -1) {
 		for _, name := range quoted.FindAllStringSubmatch(row[1], -1) {
-			present[name[1]]++
+			retired[name[1]]++
+		}
+		for _, name := range quotedTest.FindAllStringSubmatch(row[2], -1) {
+			if present[name[1]] == 0 {
+				t.Errorf("%s counts on %s, and there is no such test", retiredTests, name[1])
+			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
-		if present[name] < expected[name] {
+		switch gone := max(expected[name]-present[name], 0); {
+		case retired[name] < gone:
 			t.Errorf("%s is gone: restore it, or say in %s what took its place", name, retiredTests)
+		case retired[name] > gone:
+			t.Errorf("%s is not gone, and its row in %s would hide it if it went", name, retiredTests)
 		}
 	}
 }
 
 func git(t *testing.T, args ...string) string {
-	output, err := exec.Command("git", append([]string{"-C", "../../.."}, args...)...).Output()
+	output, err := exec.Command("git", append([]string{"-C", "../../..", "-c", "color.ui=false"}, args...)...).Output()
 	if err != nil {
 		t.Fatalf("git %s: %v", args[0], err)
 	}

@@ -6,8 +6,10 @@ import (
 )
 
 // shortTests are all that `go test -short` runs, unless it is given -run. They are also all that the race detector needs.
-// A simulated cluster runs on one goroutine, so only what clusters share can race, and the random seeds reach all of that.
-const shortTests = `^Test(Seeds|ASeedReplaysExactly)$|^TestStories$/^(figure-8|returns-after-an-upgrade|lost-snapshots)$`
+// A simulated cluster runs on one goroutine, but for those that back its pages, which have tests of their own. So only the
+// compiled rules that clusters share can race: the bank's in the random seeds, and those with timers and jobs in the clubs.
+const shortTests = `^Test(Seeds|ASeedReplaysExactly|ATimerThatIsNotYetDueKeepsNoOldModule|OldModulesStayCompiled\w+)$|` +
+	`^TestStories$/^(figure-8|returns-after-an-upgrade|lost-snapshots)$`
 
 func TestMain(m *testing.M) {
 	flag.Parse()

@@ -11,13 +11,15 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 )
 
-// clientVerb matches a line whose verb drives the Go client inside the test's own process.
-var clientVerb = regexp.MustCompile(`(?m)^(?:\[.*\] )*(?:! )?(?:provision|load|traffic|ledger|revoke-busy|kill-leader-in) `)
+// productVerb matches a line whose verb runs the product's code on several goroutines of the test's own process:
+// the Go client, a replica's storage, or the checks of a TLS handshake.
+var productVerb = regexp.MustCompile(`(?m)^[ \t]*(?:\[.*\] )*(?:! )?` +
+	`(?:provision|load|traffic|ledger|revoke-busy|kill-leader-in|reformat|hold|broker \S+) \S`)
 
 // shorten leaves out the scripts that `go test -short` does not run, and skips the test if none is left.
 //
 // Scripts take most of the tests' time, so a short run has none, unless it has the race detector. That sees only this
-// process, and not the replicas. So it then keeps the scripts that do work here: with the Go client, or with verbs of their own.
+// process, and not the replicas. So it then keeps the scripts that do work here: with the product's code, or with verbs of their own.
 func shorten(t *testing.T, params testscript.Params) testscript.Params {
 	if !detectsRaces() {
 		t.Skip("scripts start whole clusters")
@@ -35,7 +37,7 @@ func shorten(t *testing.T, params testscript.Params) testscript.Params {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if clientVerb.Match(script) {
+		if productVerb.Match(script) {
 			params.Files = append(params.Files, file)
 		}
 	}
