@@ -14,4 +14,4 @@ Reading the paths of an upgrade, a rollback, a job and a repair for the same mis
 | A replica whose catalog was behind the version to replace, and had no timers yet | The same | It catches up first |
 | A rehearsal of a rewrite, when a serving voter did not tell its status within 2 s | Whether the records fit on its disk | The plan warns, so it has not `passed` |
 
-**Tests.** `TestACheckThatAReplicaCannotMakeDoesNotPass`, `TestARollbackOfAVersionStillToComeIsNotSent` and `TestARehearsalWarnsOfADiskThatItCouldNotMeasure`.
+**Tests.** `TestACheckThatAReplicaCannotMakeDoesNotPass`, `TestARollbackOfAVersionStillToComeIsNotSent`, `TestAStaleCatalogLetsNoCommandPassUnchecked` and `TestARehearsalWarnsOfADiskThatItCouldNotMeasure`. Each fails without its fix.
