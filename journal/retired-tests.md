@@ -1,7 +1,9 @@
 # Retired tests
 
 A fault test was once overwritten by accident, and nobody noticed for a whole release. So `TestNoTestVanishes` follows every test, script and story from the last release on, through the history.
-One that is gone must have a row here. A committed list of all tests would have done too, but every new test would then have had to edit one file.
+One that is gone must have a row here, and each test that a row counts on must exist. A committed list of all tests would have done too, but every new test would then have had to edit one file.
+
+It counts names, so it does not notice a case or a step that leaves a test, nor a test that goes while another of its name comes. Only [a review](reviews/changed-for-1.5.0.md) finds those.
 
 At a release, move `lastRelease` in that test to the release's commit, and empty this table.
 
@@ -17,14 +19,15 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestACopyOfWhatRelease130RanIsKnownUnlessItIsYoungAndForgotten` | `TestACopyUnderAnUnrelatedNameIsNotChargedAgainJustAfterTheUpgrade` now passes, with its cases too |
 | `TestAMissedRenewalHidesNoUseOfAnAccountThatV6NeverSawUsed` | No renewal runs late after the conversion, so it needs no second year: `TestAnAccountThatV6NeverSawUsedLastsAYearFromItsRenewal` |
 | `TestAGroupOrAListTakesNothingFromItsServicesGrants`, `TestAServiceTakesNothingFromTheRatingGroupOfItsNumber`, `TestALongReportIsChargedOnItsServicesGrantsOrRefused`, `TestASumMayNotHideAServicesGrant` | They required [the rule that billed wrongly](reports-that-cannot-be-taken-at-their-word.md). See `TestAReportDrawsOnTheBundledGrantThatItMayMean`, `TestAThirdServiceTakesNothingFromTheOthersGrants`, `TestAServiceHasAQuotaBesideTheRatingGroupOfItsNumber` and `TestALongReportIsChargedOnItsServicesGrants` |
-| `TestABacklogLastsAsLongAsItsReceipts` | It was the model's, and a backlog now lasts a day. `TestAfterABacklogOfOver2048OthersHaveFiveMinutes` has the bound that is left |
+| `TestABacklogLastsAsLongAsItsReceipts` | It was the model's, and a backlog now lasts a day. `TestAFullBacklogLastsAsLongAsItsReceipts` and `TestAfterABacklogOfOver2048OthersHaveFiveMinutes` have the bound that is left |
 | `TestACopyAtAGatewayOfRelease130GetsTheFirstAnswer`, `earlier-gateway.txtar` | Gateways before 1.4.0 are not supported. `successor.txtar` has the same case for one of 1.4.0 |
 | `TestTheTermsOutlastAShortOutageUnderRelease130sRules`, `TestTermsThatChangedDuringARollbackReplaceTheStoredOnesOnce`, `terms-after-a-rollback.txtar`, `stored-rules.txtar` | The gateway no longer serves the rules of 1.3.0: `TestAGatewayDoesNotStartOnTheRulesOfRelease130` |
 | `TestALineThatRelease130SentWholeGoesWholeAfterALoss`, `TestNoExporterGoesBackToASplitThatRelease130HasEnded`, `TestRelease130CannotFollowALiftedCursor` | Exporters before 1.4.0 are not supported, and [no program can tell that one has run](an-old-exporter-leaves-no-trace.md). `TestALiftedCursorOfRelease140IsFollowed` reads the cursor that the last one saved |
-| `from-1.3.0.txtar`, `rehearsal-beside-1.3.0.txtar`, `beside-level-3.txtar` | They start one release later, with the same steps, as `from-1.4.0.txtar`, `rehearsal-beside-1.4.0.txtar` and `beside-level-4.txtar` |
+| `from-1.3.0.txtar`, `rehearsal-beside-1.3.0.txtar`, `beside-level-3.txtar` | They start one release later, as `from-1.4.0.txtar`, `rehearsal-beside-1.4.0.txtar` and `beside-level-4.txtar`. The last has lost one step, which asked a replica of 1.2.0 to keep old rows |
 | `client-of-1.2.0.txtar`, `client-of-1.2.0-meets-parts.txtar`, `TestACallerThatWouldOverlookABlockGetsNoAccount` | They tested the code for clients of 1.2.0, which [is gone](opening-level-6.md) |
 | `harmful-at-level-4.txtar`, `removal-waits-at-level-4.txt` | They needed a cluster that serves at level 4. `beside-level-4.txtar` shows that this release orders no command there |
 | `TestARaiseIsRefusedIfItWouldStopNewRecords` | The check has moved. `TestARaiseIsHeldUpIfItWouldStopNewRecords` has the same cases, and `small-disk-of-1.3.0.txtar` runs it on real programs |
 | `TestAnEarlierReplicaNeitherForksNorPassesARehearsal`, `TestOnlyReplicasOfOneReleaseMustAgree` | No replica before 1.4.0 rehearses beside this release, so all must agree: `TestReplicasThatCompareWritesDifferentlyBlockARehearsal`, `TestReplicasThatDisagreeBlockARehearsal` |
 | `TestTimersThatWereLeftOutAreNoPass` | Its half for level 4 is gone. The other is `TestTheTimersOfLargeKeysAreAllFollowed` |
 | `TestAFileFromBeforeTheRaiseIsKnownInAnotherSpelling` | It was an open bug. [No program can pass it](bugs/batch-from-before-the-raise-runs-again.md), and no cluster of this release begins such a file |
+| Two cases of Kafka's tests: "below level 5" and "release 1.3.0 replaces it" | This release serves no cluster below level 5, and `TestOrderRisesThoughBothTopicsAreLostWhileTimeLags` keeps the same steps for an observer. The second left `TestOrderRisesThoughTheCursorIsLostWhileTimeLags` with [the code that it tested](an-old-exporter-leaves-no-trace.md), and would now fail |

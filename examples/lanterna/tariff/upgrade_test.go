@@ -161,6 +161,13 @@ func TestALoanOfRelease120IsChargedOnceAndHoldsNothing(t *testing.T) {
 	book.Call("topup", tariff.Payment{Account: "ada", Amount: 300 * 1500}).OK(nil)
 	ask(book, "initial", 7, 0, inGroup(12, 0, 100), inGroup(single(3), 0, 100)).OK(nil)
 	ask(book, "update", 7, 1, inGroup(12, 150, 0)).OK(nil)
+	var stored struct {
+		Reservations []struct{ Lent, Margin int64 }
+	}
+	book.Record("ada").Decode(&stored)
+	if lender := stored.Reservations[0]; lender.Lent != 50 || lender.Margin == 0 {
+		t.Fatalf("%+v has made no loan", lender)
+	}
 	convert(book, "v1")
 	ask(book, "update", 7, 2, inGroup(single(3), 100, 600)).OK(credit(100*1500, 50*1500, tariff.Grant{Units: 50, Final: true}))
 }
