@@ -90,8 +90,8 @@ type Vote struct {
 	Incapable bool
 }
 
-// Withdrawn takes the place of a voter's word that its host is incapable, from its next start until it has compiled the module again.
-// It is stored as one more such word. To a client it is no vote, nor from level 5 on to an activation.
+// Withdrawn takes the place of a voter's word that it is ready or incapable, from its next start until it has compiled the module again.
+// It is stored as a word that it is incapable. To a client it is no vote, nor from level 5 on to an activation, nor from level 6 on to a schedule.
 var Withdrawn = Vote{Refusal: "it has restarted, and is compiling the module again", Incapable: true}
 
 // Cast reports whether the voter has voted.

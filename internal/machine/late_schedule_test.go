@@ -42,3 +42,24 @@ func restoreALateSchedule(t *testing.T, voters int) {
 		}
 	}
 }
+
+// The schedule was accepted on the votes of earlier processes, which their successors were just withdrawing.
+func TestAScheduleWaitsForWithdrawnVotes(t *testing.T) {
+	for level, want := range map[int]uint32{5: 1, 6: 2} {
+		m, chunks := startAt(t, level), chunksOf(variant(t, "dearer"))
+		module, at := chunks[0].Module, m.Time()+second
+		ready := Command{Kind: Ready, Module: module, Voter: 1}
+		withdrawal := Command{Kind: Ready, Module: module, Voter: 1, Incapable: true, Refusal: Withdrawn.Refusal}
+		apply(t, m, append(chunks, ready, Command{Kind: Activate, Module: module, Replaces: 1, At: at}, withdrawal)...)
+		late := at + int64(2*LongestHold)
+		if err := m.Apply(late, encodeAll([]Command{{Kind: Ping}}), nil); err != nil {
+			t.Fatal(err)
+		}
+		if holds := m.Catalog().Holds(late); holds != (level == 6) {
+			t.Errorf("at level %d, calls are held: %v, and the schedule is %+v", level, holds, m.Catalog().Schedule)
+		}
+		if apply(t, m, ready, Command{Kind: Ping}); m.Catalog().Active().Number != want {
+			t.Errorf("at level %d, version %d is active", level, m.Catalog().Active().Number)
+		}
+	}
+}

@@ -85,7 +85,7 @@ func (c *Catalog) Holds(time int64) bool {
 	_, unsettled := c.Voters.Unsettled()
 	sure := unsettled == 0
 	for i, v := range c.Find(s.Module).Votes {
-		sure = sure && (v.Ready || !v.Cast() || !c.Counts(i+1))
+		sure = sure && (c.mayBeReady(v) || !c.Counts(i+1))
 	}
 	return sure || time-s.At < int64(LongestHold)
 }

@@ -216,6 +216,8 @@ const (
 const (
 	// ProbationJudgesCallers lets no untrusted caller decide a probation alone, and keeps a list of the trusted ones. Before, a shadow judges the rows.
 	ProbationJudgesCallers Behaviour = 6
+	// SchedulesAwaitWithdrawnVotes has a schedule that is due wait for a voter that is compiling again. Before, that voter counts as incapable.
+	SchedulesAwaitWithdrawnVotes Behaviour = 6
 )
 
 // Level 6: archives.

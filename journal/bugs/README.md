@@ -547,6 +547,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The last writes of a salvaged file reached no reader](salvaged-tail-reaches-no-reader.md)
 - [A sampled shadow passed rules that spoilt every row, and rolled back a sound price](sampled-shadow-gives-wrong-verdicts.md)
 - [A schedule was refused for good, for a reason that did not matter or would pass](schedule-lapses-needlessly.md)
+- [A schedule lapsed while restarted voters compiled its module again](schedule-lapses-on-withdrawn-votes.md)
 - [A scheduled upgrade lapsed because the active version had failed its probation](schedule-lapses-unannounced.md)
 - [Calls ran the old version after the time of a scheduled upgrade](schedule-waits-past-its-time.md)
 - [The time went back within a key, after a scheduled conversion](scheduled-conversion-sees-a-later-time-than-its-timers.md)

@@ -26,4 +26,15 @@ Both backups have the same records, the same index, and one sequence that has ru
 A program can test a guessed text against such a hash, and learn nothing else from it. A has unboundedly many spellings, so no number of failed guesses rules it out.
 An archive would have the calls, but a cluster need not have one.
 
+**Checked by a model that did not write it.** The conclusion holds, but the argument above has two gaps, and each needs one more fact about the pasts.
+
+- The running hash can be tested with guessed *calls*, and needs no text. Each link is made of the last link, the state's sums, and the call's time and reply, and the backup has the sequence's id.
+  So if the file was all that the cluster ever ran, a program could replay A and B from the first state, search the times, and see which ends in the backup's hash.
+  Let both pasts therefore store a long random note just before the file, and delete it, with calls that have no key. No checkpoint may fall from there on. The link before the file is then unknown.
+- B needs any amount of white space too. Otherwise a program could try B's one text, and take a miss for A.
+
+With those, the id and the running hash have 128 bits each, and the spellings and the notes are unbounded. So, unless the hashes have a flaw, some A and some B give the same backup, byte for byte, and no time to compute would help.
+Nothing else in a snapshot of level 4 has the order of the calls: it has neither a sequence's latest answers nor landmarks, and a sequence is only its id, its counts and its expiry.
+The proof covers a cluster with no archive, whose log of the file is gone. A program could do better while it has either, and this one does not try.
+
 **Test.** `batch-of-1.3.0.txtar` shows what can be kept: the same text is known, and a repeat ties a key to its calls.
