@@ -42,6 +42,22 @@ func lineageOf(authorities ...*x509.Certificate) (l Lineage) {
 // Lineage returns the authorities that the holder trusts, and those before them.
 func (c *Credentials) Lineage() Lineage { return lineageOf(c.authorities...) }
 
+// listOthers has an authority's certificate list those that it is replacing, as one that release 1.4.0 made does not.
+// Its key and name stay, so what it has issued holds under either certificate.
+func (a *Authority) listOthers() error {
+	all := lineageOf(append([]*x509.Certificate{a.cert}, a.others...)...)
+	if slices.Equal(all, lineageOf(a.cert)) {
+		return nil
+	}
+	template := *a.cert
+	template.SerialNumber, template.URIs = nil, all.uris()
+	der, err := x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, a.key)
+	if err == nil {
+		a.cert, err = x509.ParseCertificate(der)
+	}
+	return err
+}
+
 // uris leaves out whatever does not name an authority, since a lineage may come from an archive.
 func (l Lineage) uris() (uris []*url.URL) {
 	for _, entry := range l {

@@ -111,6 +111,9 @@ func advance(folder, clusterID string, step Step) error {
 	case step == Switch:
 		return durable.OS.WriteFile(filepath.Join(next, signsMark), nil, 0o600)
 	}
+	if err := current.listOthers(); err != nil {
+		return err
+	}
 	if err := current.Save(folder); err != nil {
 		return err
 	}

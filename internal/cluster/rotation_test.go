@@ -68,3 +68,26 @@ func TestAFolderThatIsBeingRewrittenIsReadWhole(t *testing.T) {
 	check(t, <-rotated)
 	check(t, torn)
 }
+
+// Release 1.4.0 makes a next authority that lists none before it.
+func TestSignaturesOutlastARotationThatRelease140Began(t *testing.T) {
+	dir, load := initCluster(t)
+	operator := load("operator")
+	signature, err := operator.SignArchived("segment")
+	check(t, err)
+	next, err := NewAuthority(operator.File.ID)
+	check(t, err)
+	check(t, next.Save(filepath.Join(dir, AuthorityFolder, nextFolder)))
+	_, err = Rotate(dir, Switch)
+	check(t, err)
+	caller, voter := load("caller"), load("a1")
+	_, err = Rotate(dir, Retire)
+	check(t, err)
+	if !load("operator").Lineage().Signed(operator.File.ID, signature, "segment") {
+		t.Error("what the old authority's archiver signed is refused")
+	}
+	_, err = shake(t, caller.ClientTLS("a1"), load("a1").ServerTLS())
+	check(t, err)
+	_, err = shake(t, load("caller").ClientTLS("a1"), voter.ServerTLS())
+	check(t, err)
+}
