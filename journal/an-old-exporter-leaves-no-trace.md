@@ -34,6 +34,20 @@ We send the parts, which is right in the only past that the manual allows.
 
 So this is a limit, which docs/kafka.md states, and no longer a known issue.
 
+## An independent check
+
+A model that did not write this proof checked it against the source of both releases. **It holds, for any exporter or replica, with a consumer that follows the manual.**
+
+- `FeedRequest` has the same fields in both. Neither sends metadata or a user agent of its own with it, and they share their versions of gRPC and of the Kafka client.
+- Both give Ann's record the same key, `id` and `order`. Only 1.4.0 adds the header `reset`, and that is lost with the record.
+- The table leaves out whatever else an exporter of 1.4.0 may have stored, such as a note or a cursor. That is no flaw. Let that exporter run in past A too, and die just before its record arrives.
+- No choice of key or `order` helps, since the consumer's two checks are in the same state in both pasts, and so accept the same records.
+
+It proves less than its heading says, in two ways:
+
+- The consumer did see a difference, in the record's value. One that drops repeats by each step's own key and index would be right in both pasts. The manual asks for no such check.
+- It covers only a loss that leaves no record or cursor of 1.3.0. If one survives, the pasts differ. The code below used that, and its deletion is a choice to serve no release before 1.4.0, which this proof does not force.
+
 ## What was deleted
 
 | Code | What it did |
