@@ -47,6 +47,7 @@ A first design only required each object beyond that index to be signed. Three f
 An archive that names another cluster counts as unsigned. Otherwise the easiest forgery of all would be to put one's own archive there.
 
 The archiver is a reader too, or it would put its signature on a forger's snapshot. At level 6 it copies a new one from the cluster instead. At level 5 it trusts what it finds, and signs a snapshot at once, so that there is one before the raise.
+That was not enough: [thinning removed it, and the raise did not wait for it](bugs/the-raise-strands-an-hour-of-the-archive.md).
 
 ## What is left
 

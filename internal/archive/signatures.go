@@ -134,17 +134,56 @@ func (a *Archive) signSnapshot(ctx context.Context, c *cluster.Credentials, s Sn
 	return nil
 }
 
-// readSignature returns zero for one that is missing or illegible.
-func (a *Archive) readSignature(ctx context.Context, name string) (s cluster.Signature, _ error) {
-	for range readTries {
-		text, err := store.Read(ctx, a.store, name)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return s, readError{err, name}
-		} else if json.Unmarshal(text, &s) == nil {
-			return s, nil
+// isSigned reports whether an archiver has signed a snapshot with some hash. It returns a *Flaw if the signature is illegible.
+func (a *Archive) isSigned(ctx context.Context, s Snapshot, sum string) (bool, error) {
+	name := signatureName(s.Segment, s.Index, sum)
+	var found cluster.Signature
+	err := a.confirmFlaw(ctx, readTries, func() error {
+		switch text, err := store.Read(ctx, a.store, name); {
+		case errors.Is(err, fs.ErrNotExist):
+			return flaw(Missing, s.Name(), "it has no signature")
+		case err != nil:
+			return readError{err, name}
+		case json.Unmarshal(text, &found) != nil || len(found.Value) == 0:
+			return flaw(Damaged, s.Name(), "its signature, %s, is illegible. --allow-unsigned needs none", name)
+		}
+		return nil
+	})
+	if isMissing(err) {
+		return false, nil
+	}
+	return err == nil && a.lineage.Signed(a.cluster, found, "snapshot", sum), err
+}
+
+// seemsSigned is isSigned for any hash, which spares reading the snapshot. It is false if no signatures are checked.
+func (a *Archive) seemsSigned(ctx context.Context, s Snapshot) (bool, error) {
+	if a.lineage == nil {
+		return false, nil
+	}
+	prefix := signatureName(s.Segment, s.Index, "")
+	for name, err := range a.list(ctx, signatureFolder, prefix) {
+		sum, isOwn := strings.CutPrefix(name, prefix)
+		if err != nil || !isOwn {
+			return false, err
+		}
+		if signed, err := a.isSigned(ctx, s, sum); signed || err != nil {
+			return signed, err
 		}
 	}
-	return cluster.Signature{}, a.stillThere(ctx)
+	return false, nil
+}
+
+// isFirstSigned reports whether a snapshot is signed, and the one before is not.
+// By rule 2, the states after the raise may then be reached only from it.
+func (a *Archive) isFirstSigned(ctx context.Context, before, s Snapshot) (bool, error) {
+	if signed, err := a.seemsSigned(ctx, before); signed || err != nil && !isFlaw(err) {
+		return false, err
+	}
+	signed, err := a.seemsSigned(ctx, s)
+	if isFlaw(err) { // which may pass
+		return true, nil
+	}
+	return signed, err
 }
 
 // readWhole is readSnapshot, to the file's end. It reports whether that lacks a signature which it may lack.
@@ -169,9 +208,7 @@ func (a *Archive) readWhole(ctx context.Context, name string, s Snapshot, rate i
 	if err != nil {
 		return false, err
 	}
-	sum := hex.EncodeToString(hash.Sum(nil))
-	found, err := a.readSignature(ctx, signatureName(s.Segment, s.Index, sum))
-	if err != nil || a.lineage.Signed(a.cluster, found, "snapshot", sum) {
+	if signed, err := a.isSigned(ctx, s, hex.EncodeToString(hash.Sum(nil))); signed || err != nil {
 		return false, err
 	}
 	return true, a.refuseUnsigned(ctx, name, s.Index)
@@ -199,26 +236,26 @@ func (a *Archive) loadSigned(ctx context.Context, unsigned string, index uint64,
 	if err != nil {
 		return nil, err
 	}
-	var names []string
-	for name, err := range a.list(ctx, signatureFolder, "") {
-		if err != nil {
-			return nil, err
-		}
-		names = append(names, name)
-	}
+	var passed error
 	for _, s := range slices.Backward(snapshots) {
-		isOwn := func(name string) bool { return strings.HasPrefix(name, signatureName(s.Segment, s.Index, "")) }
-		if s.Index > index || !slices.ContainsFunc(names, isOwn) {
+		if s.Index > index {
 			continue
 		}
-		switch state, err := a.load(ctx, s, rate); {
-		case err == nil && state.unsignedSnapshot != "":
-			state.Close()
-		case !isFlaw(err):
+		var state *State
+		signed, err := a.seemsSigned(ctx, s)
+		if signed {
+			state, err = a.load(ctx, s, rate)
+		}
+		switch {
+		case isFlaw(err):
+			passed = cmp.Or(passed, err)
+		case err != nil || signed && state.unsignedSnapshot == "":
 			return state, err
+		case signed:
+			state.Close()
 		}
 	}
-	return nil, a.refuseUnsigned(ctx, unsigned, math.MaxUint64)
+	return nil, cmp.Or(passed, a.refuseUnsigned(ctx, unsigned, math.MaxUint64))
 }
 
 // Unsigned reports whether the state rests on anything that has no signature. It is false if none are checked.

@@ -48,7 +48,8 @@ func (s *shipper) findTail(ctx context.Context) error {
 		tail, err = archive.before(ctx, snapshots[at]) // Only that still names it, so it is written again.
 	}
 	if f, flawed := errors.AsType[*Flaw](err); flawed && f.Kind != Missing {
-		return refusal{fmt.Errorf("the archive's last segment cannot be followed, since %w. Put back a sound copy, or move it away to have it written again", f)}
+		return fmt.Errorf("the archive's last segment cannot be followed, since %w. "+
+			"If that lasts, put back a sound copy, or move it away to have it written again", f)
 	}
 	if err != nil {
 		return err
@@ -86,9 +87,11 @@ func (s *shipper) hasTail(ctx context.Context) (there bool, err error) {
 	return there, err
 }
 
-func isMissing(err error) bool {
+func isMissing(err error) bool { return isKind(err, Missing) }
+
+func isKind(err error, kind FlawKind) bool {
 	f, flawed := errors.AsType[*Flaw](err)
-	return flawed && f.Kind == Missing
+	return flawed && f.Kind == kind
 }
 
 // before returns the segment before a snapshot's first. If that has gone too, it returns an empty one that ends at the snapshot.

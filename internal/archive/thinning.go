@@ -10,7 +10,8 @@ import (
 
 // thin removes the snapshots that retain leaves out, but each only once the log has been seen to lead to it from one that stays.
 // Beyond a flaw, a snapshot is the only way to the indexes that follow it.
-// That takes a while, so it is left to the next snapshot whenever the archiver needs the keeper in order to be ready, or to stop.
+// Beyond the raise to signed archives, an unsigned one is no way at all.
+// Thinning takes a while, so it is left to the next snapshot whenever the archiver needs the keeper in order to be ready, or to stop.
 func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) error {
 	snapshots, err := archive.dated(ctx)
 	at := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Name() == verified.Name() })
@@ -21,6 +22,12 @@ func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) 
 	base := stay[0]
 	for _, s := range snapshots[slices.Index(snapshots, base):at] {
 		if !slices.Contains(dropped, s) || slices.Contains(k.needed, s.Name()) {
+			base = s
+			continue
+		}
+		if first, err := archive.isFirstSigned(ctx, base, s); err != nil {
+			return err
+		} else if first {
 			base = s
 			continue
 		}

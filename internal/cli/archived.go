@@ -262,14 +262,15 @@ func askEach(ctx context.Context, live *client.Client) (replicas []archive.AskRe
 	return replicas
 }
 
-// isAway reports whether an error may only mean that the store is down, or that the folder is not mounted.
+// isAway reports whether an error may only mean that the store is down or spoils its replies, or that the folder is not mounted.
 func (a *archivedFeed) isAway(ctx context.Context, err error) bool {
 	_, refused := errors.AsType[*client.Error](err)
 	if isSalvaged := exists(a.place) && !isArchive(a.place); err == nil || refused || isSalvaged {
 		return false
 	}
 	mayPass := func(err error) bool {
-		return store.IsAway(err) || errors.Is(err, archive.ErrAbsent) || errors.Is(err, archive.ErrIllegible) || errors.Is(err, archive.ErrPruned)
+		isGarbled := errors.Is(err, archive.ErrIllegible) || errors.Is(err, archive.ErrDamaged)
+		return store.IsAway(err) || isGarbled || errors.Is(err, archive.ErrAbsent) || errors.Is(err, archive.ErrPruned)
 	}
 	if mayPass(err) {
 		return true

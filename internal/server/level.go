@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
@@ -19,8 +20,7 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 	}
 	_, catalog, refusal := s.look(ctx)
 	if refusal == nil && int(r.Level) > catalog.Level {
-		replicas := s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0).Replicas
-		refusal = cmp.Or(checkSupport(int(r.Level), replicas), checkRelays(catalog))
+		refusal = cmp.Or(s.awaitSupport(ctx, int(r.Level)), checkRelays(catalog))
 	}
 	if refusal != nil {
 		return nil, grpcError(refusal)
@@ -35,6 +35,38 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 	return &api.RaiseLevelReply{Index: receipt.Index}, nil
 }
 
+// reportsLag is how long the replicas may show an archiver's earlier level, after it has said that it is ready.
+const reportsLag = 2 * time.Second
+
+// awaitSupport is checkSupport, but looks a second time before it refuses for an archiver.
+func (s *service) awaitSupport(ctx context.Context, level int) *api.Refusal {
+	survey := func() []console.Member {
+		return s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0).Replicas
+	}
+	replicas := survey()
+	if slices.ContainsFunc(replicas, func(r console.Member) bool { return archiveBelow(level, r.Status) != "" }) {
+		select {
+		case <-time.After(reportsLag):
+			replicas = survey()
+		case <-ctx.Done():
+		}
+	}
+	return checkSupport(level, replicas)
+}
+
+// archiveBelow names an archive whose archiver, as far as a replica knows, does not support a level. It returns "" if there is none.
+func archiveBelow(level int, own *status.Status) string {
+	if own == nil {
+		return ""
+	}
+	for _, a := range slices.Concat(own.Archives, own.HeardArchives) {
+		if a.Level < level {
+			return a.Name
+		}
+	}
+	return ""
+}
+
 // checkSupport refuses a level at which a replica or an archiver would halt. Every voter must answer. An observer that is away holds up nothing.
 func checkSupport(level int, replicas []console.Member) *api.Refusal {
 	for _, r := range replicas {
@@ -43,11 +75,9 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 			return refuse(protocol.WrongLevel, "voter %s does not answer, so it may not support format level %d. Nothing was changed: start it, and try again", r.Name, level)
 		case r.Status != nil && r.Status.Levels.Highest < level:
 			return LacksLevel(r.Name, r.Status, level)
-		case r.Status != nil:
-			archives := slices.Concat(r.Status.Archives, r.Status.HeardArchives)
-			if at := slices.IndexFunc(archives, func(a status.Archive) bool { return a.Level < level }); at >= 0 {
-				return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d. Nothing was changed: run a rulebook there that does, or retire that archive", archives[at].Name, level)
-			}
+		case archiveBelow(level, r.Status) != "":
+			return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d, or is not ready for it. Nothing was changed: "+
+				"run a rulebook there that does, and wait for its line `ready`, or retire that archive", archiveBelow(level, r.Status), level)
 		}
 	}
 	return nil

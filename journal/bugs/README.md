@@ -683,3 +683,5 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Where the old rows did not fit, `upgrade --yes` accepted a rewrite that garbled a field](yes-accepts-a-final-rewrite-that-garbles-a-field.md)
 - [Arguments full of zeros held up the log](zeros-hold-up-the-log.md)
 - [One caller's bad input rolled back the version that followed a rewrite](bad-input-after-a-rewrite-rolls-back-sound-prices.md)
+- [After an upgrade by the manual, a sound archive was refused](the-raise-strands-an-hour-of-the-archive.md)
+- [Three bad replies in a row ended the archiver or the exporter](three-bad-bodies-end-a-service.md)
