@@ -26,6 +26,9 @@ We first took that list from the newest snapshot's signature. The script showed 
 
 A segment's signature is a field of its header, which 1.4.0 ignores. It adds about 1.1 KB, and 0.2 KB for each earlier authority. A snapshot must stay an ordinary backup, and readers refuse bytes after its end, so its signature is a file of its own.
 
+Signing costs two passes of SHA-256 over each snapshot, one as it is written and one as it is read back. For two million records in 18.5 MB, a pass took 14 ms on a processor with SHA instructions.
+To copy, save and check that snapshot, the archiver of 1.4.0 took 1.99, 1.75 and 1.95 s of processor time, and ours 1.84, 1.95 and 2.01 s. The runs alternated, on a busy machine, and the difference is within their noise.
+
 ## When a signature is required
 
 | Option | Outcome |
