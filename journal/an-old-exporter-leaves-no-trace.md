@@ -46,18 +46,21 @@ A model that did not write this proof checked it against the source of both rele
 It proves less than its heading says, in two ways:
 
 - The consumer did see a difference, in the record's value. One that drops repeats by each step's own key and index would be right in both pasts. The manual asks for no such check.
-- It covers only a loss that leaves no record or cursor of 1.3.0. If one survives, the pasts differ. The code below used that, and its deletion is a choice to serve no release before 1.4.0, which this proof does not force.
+- It covers only a loss that leaves no record or cursor of 1.3.0. If one survives, the pasts differ, and an exporter can be right.
+
+The code for that second case had been deleted with the rest, and its two tests failed when they were put back. Behind such a cursor, our exporter forgot a lift, so that consumers dropped a write. It also split a line that may have gone whole.
+A cursor is stored data, so both pieces are back: the look for lifts behind an old cursor, and `endedSplit`. So are `TestNoExporterGoesBackToASplitThatRelease130HasEnded` and the case "release 1.3.0 replaces it".
+What an exporter of 1.3.0 itself sends behind a lifted cursor is no longer prevented. That is a choice to serve no such program, which this proof does not force.
 
 ## What was deleted
 
 | Code | What it did |
 |---|---|
-| `endedSplit` | Kept a topic's lines whole after an exporter of 1.3.0 had replaced a cursor that split them |
 | `byRelease130` | Knew its records by their headers. In a raised cluster, a topic with records and no note stays whole anyway |
-| Saving `lifted_in`, and a look for lifts behind an old cursor | Kept that exporter from following a lifted cursor, and mended what it had dropped |
+| Saving `lifted_in` | Kept that exporter from following a lifted cursor |
 | The cases of a cluster that keeps no notes | They served level 4 |
 
 What is stored stays readable: cursors of 1.2.0 and 1.3.0, `lifted_in`, records with no `reset` header, and topics of whole lines.
 
-Three tests went with the code: `TestALineThatRelease130SentWholeGoesWholeAfterALoss`, which is past A, `TestNoExporterGoesBackToASplitThatRelease130HasEnded` and `TestRelease130CannotFollowALiftedCursor`.
+Two tests went with the code: `TestALineThatRelease130SentWholeGoesWholeAfterALoss`, which is past A, and `TestRelease130CannotFollowALiftedCursor`.
 `TestALiftedCursorOfRelease140IsFollowed` is new.

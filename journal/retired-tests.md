@@ -22,7 +22,7 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestABacklogLastsAsLongAsItsReceipts` | It was the model's, and a backlog now lasts a day. `TestAFullBacklogLastsAsLongAsItsReceipts` and `TestAfterABacklogOfOver2048OthersHaveFiveMinutes` have the bound that is left |
 | `TestACopyAtAGatewayOfRelease130GetsTheFirstAnswer`, `earlier-gateway.txtar` | Gateways before 1.4.0 are not supported. `successor.txtar` has the same case for one of 1.4.0 |
 | `TestTheTermsOutlastAShortOutageUnderRelease130sRules`, `TestTermsThatChangedDuringARollbackReplaceTheStoredOnesOnce`, `terms-after-a-rollback.txtar`, `stored-rules.txtar` | The gateway no longer serves the rules of 1.3.0: `TestAGatewayDoesNotStartOnTheRulesOfRelease130` |
-| `TestALineThatRelease130SentWholeGoesWholeAfterALoss`, `TestNoExporterGoesBackToASplitThatRelease130HasEnded`, `TestRelease130CannotFollowALiftedCursor` | Exporters before 1.4.0 are not supported, and [no program can tell that one has run](an-old-exporter-leaves-no-trace.md). `TestALiftedCursorOfRelease140IsFollowed` reads the cursor that the last one saved |
+| `TestALineThatRelease130SentWholeGoesWholeAfterALoss`, `TestRelease130CannotFollowALiftedCursor` | Exporters before 1.4.0 are not supported, and [no program can tell that one has run](an-old-exporter-leaves-no-trace.md). `TestALiftedCursorOfRelease140IsFollowed` reads the cursor that the last one saved |
 | `from-1.3.0.txtar`, `rehearsal-beside-1.3.0.txtar`, `beside-level-3.txtar` | They start one release later, as `from-1.4.0.txtar`, `rehearsal-beside-1.4.0.txtar` and `beside-level-4.txtar`. The last has lost one step, which asked a replica of 1.2.0 to keep old rows |
 | `client-of-1.2.0.txtar`, `client-of-1.2.0-meets-parts.txtar`, `TestACallerThatWouldOverlookABlockGetsNoAccount` | They tested the code for clients of 1.2.0, which [is gone](opening-level-6.md) |
 | `harmful-at-level-4.txtar`, `removal-waits-at-level-4.txt` | They needed a cluster that serves at level 4. `beside-level-4.txtar` shows that this release orders no command there |
@@ -30,4 +30,4 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestAnEarlierReplicaNeitherForksNorPassesARehearsal`, `TestOnlyReplicasOfOneReleaseMustAgree` | No replica before 1.4.0 rehearses beside this release, so all must agree: `TestReplicasThatCompareWritesDifferentlyBlockARehearsal`, `TestReplicasThatDisagreeBlockARehearsal` |
 | `TestTimersThatWereLeftOutAreNoPass` | Its half for level 4 is gone. The other is `TestTheTimersOfLargeKeysAreAllFollowed` |
 | `TestAFileFromBeforeTheRaiseIsKnownInAnotherSpelling` | It was an open bug. [No program can pass it](bugs/batch-from-before-the-raise-runs-again.md), and no cluster of this release begins such a file |
-| Two cases of Kafka's tests: "below level 5" and "release 1.3.0 replaces it" | This release serves no cluster below level 5, and `TestOrderRisesThoughBothTopicsAreLostWhileTimeLags` keeps the same steps for an observer. The second left `TestOrderRisesThoughTheCursorIsLostWhileTimeLags` with [the code that it tested](an-old-exporter-leaves-no-trace.md), and would now fail |
+| The case "below level 5" of a Kafka test | This release serves no cluster below level 5, and `TestOrderRisesThoughBothTopicsAreLostWhileTimeLags` keeps the same steps for an observer |

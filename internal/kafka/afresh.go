@@ -240,18 +240,22 @@ func (a *attempt) checkStillNew(ctx context.Context) error {
 	return a.lookAgain()
 }
 
-// followSplit has an exporter of whole lines take the form of the topic's first cursor, and begin again if that splits them.
+// followSplit has an exporter of whole lines take the form of a new first cursor, and begin again if that splits them.
 // The brokers have then lost both topics, and another exporter has begun them anew. It splits only what was logged after the loss.
 func (a *attempt) followSplit(ctx context.Context) error {
 	if a.at.Split != 0 {
 		return nil
 	}
-	split, err := a.firstSplit(ctx)
-	if err != nil || split <= 0 {
+	switch split, err := a.firstSplit(ctx); {
+	case err != nil:
 		return err
+	case a.endedSplit == nil:
+		a.endedSplit = &split
+	case split > 0 && split != *a.endedSplit:
+		a.at.Split = split
+		return errBeginAgain
 	}
-	a.at.Split = split
-	return errBeginAgain
+	return nil
 }
 
 // firstSplit returns form.Split of the topic's first cursor, or 0 if there is none.

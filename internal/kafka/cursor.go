@@ -186,8 +186,11 @@ func (a *attempt) findPlace(ctx context.Context) error {
 	}
 	a.Log.Info("resuming from the topic's cursor", "after", saved.Through, "history", saved.History)
 	saved.Flags = a.flags()
-	if saved.Reset == "" { // It was saved before release 1.4.0.
+	if saved.Reset == "" { // It was saved before release 1.4.0, or by such an exporter in place of one that had lifts.
 		saved.Reset, saved.Joins = a.at.Reset, []join{{"", saved.History, saved.Through, saved.Through}}
+		if _, err := a.recoverLifts(ctx, &saved.form); err != nil {
+			return err
+		}
 	}
 	a.at, a.began = saved, saved
 	return nil

@@ -86,6 +86,30 @@ func TestARunningExporterTakesTheFormOfATopicThatWasBegunAgain(t *testing.T) {
 	}
 }
 
+func TestNoExporterGoesBackToASplitThatRelease130HasEnded(t *testing.T) {
+	b, notes := newRig(t), notebook{protocol.EarlierTopics: fmt.Sprint(began.UnixNano())}
+	steps := []feed.Step{{Key: []byte("ann")}, {Key: []byte("bob")}}
+	writes := []feed.Write{write(1, 1), write(2, 2), {Index: 3, Time: began.Add(time.Hour), Steps: steps}}
+	source := feedOf("h", writes)
+	must(t, b.runThrough(1, source, notes.use))
+	b.sendAsRelease130(part("h", writes[1]))
+	must(t, b.runThrough(3, source, notes.use, func(e *Exporter) {
+		read, failed := e.Source, false
+		e.Source = func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+			if failed {
+				return read(ctx, q)
+			}
+			failed = true
+			return func(yield func(client.FeedPart, error) bool) {
+				yield(client.FeedPart{}, fromBrokers("the connection is lost"))
+			}
+		}
+	}))
+	if n := b.length("charges"); header(b.records(n)[n-1], "id") != "h:3" {
+		t.Error("a line that may have gone whole was split")
+	}
+}
+
 // lagging has lost a write of second 60.
 func (b *rig) lagging(notes Notes) func(*Exporter) {
 	must(b.t, b.runThrough(1, feedOf("old", []feed.Write{write(1, 60)}), using(notes)))

@@ -220,6 +220,10 @@ func TestOrderRisesThoughTheCursorIsLostWhileTimeLags(t *testing.T) {
 			b.sendAsRelease130(client.FeedPart{Mark: feed.Mark{Through: 1, History: "old"}})
 			return b.runThrough(2, later, resetTo(0))
 		},
+		"release 1.3.0 replaces it": func(b *rig) error {
+			b.sendAsRelease130(client.FeedPart{Mark: feed.Mark{Through: 1, History: "new"}})
+			return b.runThrough(2, later)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newRig(t)

@@ -43,7 +43,7 @@ func (a *attempt) prepare(ctx context.Context) error {
 			a.at = a.given
 			return err
 		}
-		a.prepared = true
+		a.prepared, a.endedSplit = true, nil
 	}
 	if err := a.followSplit(ctx); err != nil {
 		return err

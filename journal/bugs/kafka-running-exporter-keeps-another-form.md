@@ -16,4 +16,4 @@
 It now follows only a first cursor that is new since it found its place. `TestNoExporterGoesBackToASplitThatRelease130HasEnded` fails without that.
 
 **A limit.** A third test had the brokers lose all that 1.3.0's exporter had sent, with its cursors. A restarted exporter resumes from a cursor that splits, and sends those lines again in parts.
-Nothing is then left that shows that 1.3.0 ran, unless a later run has noted it. [No program can mend that](../an-old-exporter-leaves-no-trace.md). Release 1.5.0 dropped the code and the tests for exporters of 1.3.0.
+Nothing is then left that shows that 1.3.0 ran, unless a later run has noted it. [No program can mend that](../an-old-exporter-leaves-no-trace.md).
