@@ -15,16 +15,28 @@ var (
 	plainWhole = regexp.MustCompile(`^[-+]?\d+$`)
 	// markedDigits is any key of digits with marks between them, such as 1.5 or 10.0.0.1.
 	markedDigits = regexp.MustCompile(`^\d+(?:[` + groupMarks + `]\d+)+$`)
+	// errorValue is what a spreadsheet saves for a formula that failed, in any language, or for a cell that is too narrow.
+	errorValue = regexp.MustCompile(`^#(?:N/[AD]|NV|[¡¿]?\p{Lu}[\p{Lu}/0_]+[!?]|##+)$`)
+	// wideNumber has digits from a keyboard for Chinese or Japanese, which look like those of ASCII.
+	wideNumber = regexp.MustCompile(`^[+＋]?\d*[０-９][\d０-９]*$`)
 )
 
 // checkKeyFormats refuses a key that a number format may have changed, as from 4477 to 4,477 or 4477.00, since it would match no lookup.
 // It passes one that is marked as text, or whose marks also occur in a key that no such format gives.
+// It also refuses an error that stands in a key's place, and digits that only look like a lookup's.
 func (h *header) checkKeyFormats(lines []line) error {
 	var suspects []*line
 	meant := map[rune]bool{}
 	for i := range lines {
 		switch l := &lines[i]; {
-		case allDigits(l.key) || strings.ContainsFunc(l.key, unicode.IsLetter) || plainWhole.MatchString(l.key):
+		case allDigits(l.key):
+		case errorValue.MatchString(l.key) && !isShielded(l.written[h.key]):
+			return fmt.Errorf("row %d: its key is %q, which is a spreadsheet's error; mend the cell, or write '%[2]s if the key is just that",
+				l.number, l.key)
+		case wideNumber.MatchString(l.key) && !isShielded(l.written[h.key]):
+			return fmt.Errorf("row %d: its key is %q, which has full-width digits; use 0 to 9, or write '%[2]s if the key is just that",
+				l.number, l.key)
+		case strings.ContainsFunc(l.key, unicode.IsLetter) || plainWhole.MatchString(l.key):
 		case formattedWhole.MatchString(l.key):
 			suspects = append(suspects, l)
 		case markedDigits.MatchString(l.key):
