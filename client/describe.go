@@ -157,6 +157,7 @@ func (k *call) encode(method, newest *Method) *Error {
 	var err, lacking error
 	switch args := k.command.Args.(type) {
 	case nil:
+		lacking = newest.Args.CheckRequired(nil)
 	case json.RawMessage:
 		arguments, err = method.Args.FromJSON(nil, args)
 		if errors.Is(err, schema.ErrRequired) || err == nil && method != newest {

@@ -59,6 +59,9 @@ func TestJSONThatLacksARequiredArgumentNeverRuns(t *testing.T) {
 			t.Errorf("%s for a job: %v", body, err)
 		}
 	}
+	if _, err := goClient.Call(t.Context(), "add", nil, nil); !lacksAmount(err) {
+		t.Errorf("no arguments in Go: %#v", err)
+	}
 	c := newCurl(t, address, nil)
 	c.want(t, refused, add, "")
 	c.want(t, `200 ..."record":null,"writes":[]`, "GET /v1/record?key=ann", "")
