@@ -42,9 +42,11 @@ type Command struct {
 	// kept, sending the same ID again, with the same credentials, gets the first answer.
 	ID ID
 	// Deadline is when the command may run at the latest, in the cluster's time: see Client.Now.
-	// The default is Config.Timeout from now, but at most a minute if you give an ID. The receipt is kept at least until then.
+	// The default is Config.Timeout from now, but with an ID it is no later than FirstSent allows.
+	// The receipt is kept at least until then.
 	Deadline time.Time
-	// FirstSent goes with an ID. It is when you first sent the command, in the cluster's time. Repeat it and the Lifetime with every copy.
+	// FirstSent goes with an ID. It is when you first sent the command. Repeat it and the Lifetime with every copy.
+	// Take it from time.Now, since Client.Now is zero until the client has connected.
 	// Whatever its Deadline, the command then runs only within that Lifetime of this time, or within a minute if that is longer.
 	// So no copy runs twice, however late you send it. The default is the start of this call, which then has a minute in which to run.
 	FirstSent time.Time

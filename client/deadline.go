@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"time"
 
 	"example.com/rulebook/api/protocol"
@@ -16,21 +17,17 @@ func (c *Client) date(k *call) {
 	started := c.clock.at(k.expires.Add(-c.config.Timeout))
 	m.FirstSent = timeOr(command.FirstSent, started)
 	m.FixedDeadline = command.ID == (ID{})
-	mayBeCopy := !m.FixedDeadline && command.Sequence == 0
 
-	usual := now + int64(c.config.Timeout)
-	if mayBeCopy {
-		usual = min(usual, started+int64(protocol.Grace))
+	latest := int64(math.MaxInt64)
+	switch mayBeCopy := !m.FixedDeadline && command.Sequence == 0; {
+	case mayBeCopy && command.FirstSent.IsZero():
+		latest = started + int64(protocol.Grace)
+	case mayBeCopy:
+		latest = m.LastChance()
 	}
-	k.deadline = timeOr(command.Deadline, usual)
+	k.deadline = timeOr(command.Deadline, min(now+int64(c.config.Timeout), latest))
 	m.Deadline = k.deadline
-	switch {
-	case !mayBeCopy:
-	case command.FirstSent.IsZero():
-		m.RunBy(started+int64(protocol.Grace), now)
-	default:
-		m.RunBy(m.LastChance(), now)
-	}
+	m.RunBy(latest, now)
 }
 
 // timeOr converts a time for a message, in which 0 would be no time.

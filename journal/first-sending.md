@@ -46,4 +46,22 @@ In both pasts every replica has received the same bytes at the same times, so an
 A program could refuse both, by giving up the reuse of keys. It would have to remember every key for as long as a request can be held, and that has no bound: hold the copy, and move its deadline, by as much more. A key that has been forgotten is like one that was never used, whose call must run.
 Refusing far deadlines does not help either, since by its arrival this one is near. It only shows such a caller its mistake at its first ordinary call.
 
-The same holds for a sender that states S, but gives a copy a longer lifetime than the first request had. Once the receipt is gone, that copy has the bytes of a call whose first request had the longer lifetime and was lost. So the promise asks for the same S and L in every copy.
+A sender may also state S, but give a copy a longer lifetime than the first request had. Once the receipt is gone, that copy has the bytes of a call whose first request had the longer lifetime and was lost.
+Only keeping every key for the longest lifetime, 25 hours, would tell those apart, and that is 300 times the default's memory. So the promise asks for the same S and L in every copy.
+
+## A check of that proof
+
+A model that wrote neither the design nor the proof has checked it. **The proof holds for a sender that states no S.** The two pasts agree in every byte and time, and the manual calls for opposite results in them.
+The way out by remembering is closed too, since nothing bounds how long a request is held. The check found three limits:
+
+- The last paragraph first claimed the same for a copy with a longer lifetime. That was wrong: the replicas saw the first request in only one of those pasts, and S bounds how long they would have to remember it. It is a matter of cost, and now says so.
+- The refusal of far deadlines teaches only some callers. With the default lifetime, one whose deadlines are always two minutes away is never refused, and a copy that it sends at 299 s and that is held until 400 s runs again. The manual's condition excludes that caller, as it did in 1.4.0.
+- The proof rules out a complete cure, and not a partial one. A receipt could outlast its `kept_until` by as much as the first request's deadline was away, which would save a caller whose deadlines are all equally far. That needs a new format, and S does more without one.
+
+The Go client's minute for a call with no `FirstSent` is needed, since it cannot tell a caller that repeats one deadline from one that makes a new one for each copy.
+It changes a result only if `Config.Timeout` is over its default of a minute and the cluster is away for longer than that. The result is then unknown, and a resend settles it.
+
+On real replicas, with one voter of 1.4.0 and an observer, senders whose clocks were 30 s slow, right, 50 s fast and 90 s fast resent keys with a life of 1 s over both versions of HTTP, before and after a freeze of 70 s. None ran twice.
+An audit had seen such keys get `deadline_passed` after a blackout. Release 1.4.0 does that too, when its replicas are frozen for 2 s: a call with no deadline must reach the log within its key's lifetime.
+
+The check also found [faults beside the design](bugs/first-sending-beside-other-features.md).

@@ -27,6 +27,9 @@ var undatable = &api.Refusal{
 // date settles the deadline of a call that has an id, and so of every copy that is made of it later. A second time changes nothing.
 // It refuses a call that may have lain unread for long. Nothing tells which of those behind it are new, so the connection ends.
 func (s *Server) date(from *conn, c *api.Command) *api.Refusal {
+	if s.still {
+		dateAtStillTime(c, s.backend.Now())
+	}
 	switch {
 	case len(c.Id) == 0, c.Deadline != 0 && c.FixedDeadline:
 		return nil
@@ -64,10 +67,17 @@ func dateByFirstSending(c *api.Command, now time.Time) {
 	c.FirstSent = 0
 }
 
+// dateAtStillTime is for a copy of a past state. Its callers' clocks show the present, which may be further off than any receipt is kept.
+// Its own time never gets there, and no receipt expires, so nothing is lost by bringing their times back.
+func dateAtStillTime(c *api.Command, now time.Time) {
+	c.FirstSent = min(c.FirstSent, now.UnixNano())
+	c.Deadline = min(c.Deadline, now.Add(protocol.Grace).UnixNano())
+}
+
 // checkDeadline is for HTTP, whose callers make a new deadline for each copy. One that is so far off could outlast an earlier copy's receipt.
 // By the time that a held copy arrives its deadline looks near, so this only teaches the caller, at its first call.
 func (s *Server) checkDeadline(c *api.Command) *api.Refusal {
-	if c.Deadline == 0 || c.FirstSent != 0 {
+	if c.Deadline == 0 || c.FirstSent != 0 || s.still {
 		return nil
 	}
 	furthest := time.Duration(c.LifetimeSeconds)*time.Second + protocol.Grace

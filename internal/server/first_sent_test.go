@@ -11,6 +11,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
@@ -178,6 +179,45 @@ func TestAFarDeadlineWithNoFirstSendingIsRefusedOnlyOverHTTP(t *testing.T) {
 		if again := send(t, address, p); again != first {
 			t.Errorf("%s: the answer was %+v, and to a copy with a far deadline it was %+v", name, first, again)
 		}
+	}
+}
+
+// The caller's clock shows the present, as those of the generated clients do, and the copy's shows a month ago.
+func TestACopyWhoseClockStandsStillTakesCallsThatAreDatedToday(t *testing.T) {
+	t.Parallel()
+	m := servertest.StartManual(t, release.LowestServed, false, servertest.Module(t, "v1"))
+	m.Book = cluster.NewBook(cluster.File{StillAt: m.Now()})
+	address, today := m.Serve(m), m.Now().AddDate(0, 1, 0)
+	for name, send := range ways {
+		calls := []dated{{firstSent: today}, {firstSent: today, deadline: today.Add(time.Minute)}, {deadline: today.Add(time.Minute)}}
+		if name == "Go client" { // whose deadlines are in the cluster's time
+			calls = calls[:1]
+		}
+		for i, p := range calls {
+			p.key = fmt.Sprint(name, i)
+			if first, again := send(t, address, p), send(t, address, p); first.failure != "" || again != first {
+				t.Errorf("%+v: the answer was %+v, and to a copy it was %+v", p, first, again)
+			}
+		}
+		if got := send(t, address, dated{key: name, deadline: m.Now().Add(-time.Second)}); !got.isTooLate() {
+			t.Errorf("%s: a call whose deadline is before the copy's time got %+v", name, got)
+		}
+	}
+}
+
+// An outage holds the call for two minutes, which its client is willing to wait.
+func TestAGoCallThatStatesItsFirstSendingOutlastsALongOutage(t *testing.T) {
+	t.Parallel()
+	m := servertest.StartManual(t, release.LowestServed, false, servertest.Module(t, "v1"))
+	config, command := client.Addresses(m.Serve(tardy{m, m.Now().Add(2 * time.Minute)})), keyedPayment(3*time.Minute)
+	config.Timeout, command.FirstSent = time.Hour, m.Now()
+	c, err := client.New(config)
+	must(t, err)
+	defer c.Close()
+	answer, err := c.Do(t.Context(), command)
+	must(t, err)
+	if kept := answer.KeptUntil.Sub(answer.Time); kept > 6*time.Minute {
+		t.Errorf("the timeout had the key kept for %v, in the quota of long receipts", kept)
 	}
 }
 

@@ -19,6 +19,8 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
 - [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
 - [A voter that briefly could not map memory stayed halted](a-voter-without-memory-stays-halted.md)
+- [The time of first sending met other features badly](first-sending-beside-other-features.md)
+- [A Go call with nil arguments ran, though the rules required some](nil-arguments-pass-as-required-ones.md)
 - [A sheet took `4,477` for a prefix](a-sheet-takes-a-key-in-a-number-format.md)
 - [A single service takes another single service's terms](a-single-service-takes-another-singles-terms.md)
 - [A store that faltered ended its readers](a-store-that-falters-ends-its-readers.md)

@@ -19,6 +19,7 @@ import (
 type Manual struct {
 	server.Backend // a real replica, for its status
 	Cluster        *Cluster
+	Book           *cluster.Book // for the servers that are yet to start; nil for the default
 
 	t           testing.TB
 	credentials *cluster.Credentials
@@ -46,7 +47,7 @@ func StartManual(t testing.TB, level int, secure bool, module []byte) *Manual {
 
 // Serve starts a server for m, or for a backend that wraps it, and returns its address.
 func (m *Manual) Serve(backend server.Backend) string {
-	s := server.New(server.Config{Backend: backend, Credentials: m.credentials, Log: slog.New(slog.DiscardHandler)})
+	s := server.New(server.Config{Backend: backend, Credentials: m.credentials, Book: m.Book, Log: slog.New(slog.DiscardHandler)})
 	listener := listen(m.t)
 	go s.Serve(listener)
 	m.t.Cleanup(s.Stop)
