@@ -56,4 +56,6 @@ The first fails if the way back is cut to two steps, or to the first proven vers
 
 - A voter that is slower than the majority, and misses the upgrade's grace, still compiles at the activation. So does an observer that has just restarted, since it has no vote to withdraw. Each holds up only its own callers, which move on.
 - More than eight unproven versions in a row, or fewer on a small machine, can fail their probations faster than those in the middle are compiled.
+  In the simulator, eight wait for nothing, and twelve hold up every voter four times. That is a known issue. A probation cannot be held back, so the only cure within the format is to keep every such module, without bound.
+- A restarted voter withdraws its `ready` only once it serves, though it attests before that. An activation in between counts on it, and calls wait if the majority needs it. This was found by reading, and has no test.
 - After a rolling restart, an upgrade to the oldest of eight staged modules waits until the voters have compiled the other seven. Calls go on.

@@ -9,9 +9,12 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/loop"
+	"example.com/rulebook/internal/sandbox"
 )
 
 // tariff is one of any number of modules with the same rules.
@@ -118,6 +121,38 @@ func TestTwoRollbacksWaitForNothingAfterDryRunsAndRestarts(t *testing.T) {
 		// The third waits for the compiler, but behind at most one of the dry runs.
 		if c.rollBack(); c.now-began > 7*time.Second {
 			t.Errorf("three rollbacks took %v", c.now-began)
+		}
+	})
+}
+
+// Each version fails its probation, and so brings back the one before. Eight are as many as a replica keeps compiled.
+func TestEightVersionsThatFailInARowWaitForNoCompiler(t *testing.T) { failInARow(t, 8) }
+
+func TestTwelveVersionsThatFailInARowWaitForNoCompiler(t *testing.T) {
+	if known.Bug(t, "holds up its calls to compile a module") {
+		return
+	}
+	failInARow(t, 12)
+}
+
+func failInARow(t *testing.T, versions int) {
+	const blind = bare // whose place it takes
+	program := must(sandbox.Load(must(build.Module(t.Context(), duesFolder+"blind")), sandbox.Options{}))
+	look := machine.Command{Kind: machine.Call, Method: "look", Args: must(program.Description().Find("look").Args.FromJSON(nil, []byte(`{"member": "1"}`)))}
+	inClub(t, func(c club) {
+		c.rules.programs[blind] = program
+		c.forbidWaits()
+		for number := range versions {
+			c.upgradeTo([]byte{blind, byte(number)}, protocol.Terms{Window: 1000})
+		}
+		c.runFor(2 * time.Minute) // so that no probation still waits for other callers
+		for calls := 0; c.leader().boot.replica.Catalog().Active().Module != protocol.HashOf(module(cheap)); calls++ {
+			if calls == 1000 {
+				t.Fatalf("the first rules are not back, and version %d is active", c.version())
+			}
+			call := &request{Command: look}
+			c.issue(call, true, func() {})
+			c.await("an answer", time.Minute, func() bool { return call.receipt != nil })
 		}
 	})
 }

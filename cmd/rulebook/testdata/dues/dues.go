@@ -50,7 +50,13 @@ func issue(tx sdk.Tx[Member], n Name) (struct{}, error) {
 	return struct{}{}, nil
 }
 
+// Blind makes every call of look fail.
+var Blind bool
+
 func look(v sdk.View[Member], n Name) (Member, error) {
+	if Blind {
+		panic("cannot look")
+	}
 	m, _ := v.Get(n.Member)
 	return *m, nil
 }
