@@ -18,7 +18,7 @@ The five rules are at the head of `outcomes/probation.go`.
 | Count all calls together, and subtract each caller in turn, as level 5 does for jumps | It keeps one caller from convicting, but not from acquitting. Its good calls dilute the total, its failures before the upgrade raise the baseline, and its declines use up the 64 second opinions |
 | Judge each caller alone, and convict on two | Simple, but a crowd then needs 81 declines from each of two groups |
 | **Add up each caller's excess over its own earlier share, never below zero, and leave out the largest** | Chosen. One function, `weigh`, serves the limit on failures, both jumps and the window |
-| Require the whole margin for chance without any one caller | Tried. It missed rules that fail 1% of the accounts in 1 of 6 upgrades, with two callers that failed 32 and 17 of about 3,500 calls each. Half the margin catches all 6 |
+| Require the whole margin for chance without any one caller | Tried. It missed rules that fail 1% of the accounts in 1 of 6 upgrades, with two callers that failed 32 and 17 of about 3,500 calls each. Half the margin catches all 6. Its price is that one caller can tip the others' 6 to 10 spare failures, or 41 to 80 declines, into a rollback |
 | Fail the probation as soon as one caller passes a limit, and keep the version | Then a caller could shield rules that fail everybody, by getting there first. So the probation is marked inconclusive, and the count goes on |
 
 ## Failures that the earlier rules share
@@ -30,9 +30,31 @@ So a probation notes who wrote each key: eight bytes for a write, in a list that
 A shared failure on keys that no call wrote cannot be the version's doing, unless a timer or a job spoilt them. One on written keys rests on its sender and their writers, and counts only if at most one of those is untrusted.
 The first version ignored timers. But a caller can set one before the upgrade, which then spoils a row that a gateway has just written. So a key on which a step has run for a call or a wake counts as unwritten.
 
-This leaves pasts that look alike. Take a gateway that writes a row and then fails on it, under both versions. Either the new rules spoilt the row, or it held a bad value that the write kept or copied.
+This leaves pasts that look alike in those notes, though [not to every program](#a-check-of-that-argument). Take a gateway that writes a row and then fails on it, under both versions. Either the new rules spoilt the row, or it held a bad value that the write kept or copied.
 We roll back, since the gateway is trusted. Following values from key to key would be the shadow again.
 Likewise, if one untrusted caller writes a row on which others fail, either it or the rules spoilt that row. We keep the version, and raise the alarm. Level 5's test that a full shadow tells these apart was dropped for that reason.
+
+## A check of that argument
+
+A model that did not write the section above checked whether it shows pasts that no program could tell apart. **Its verdict: it does so for only a part of what remains.**
+
+| Case | Verdict |
+|---|---|
+| The new rules write another value than the old ones would, and both fail on it | Sound. A new price that meets an old flaw, and a spoilt row, can be the same module and the same log. They differ only in what the author meant. So only who wrote and who called can decide, both for a trusted caller and for an untrusted one |
+| A bad value was stored before the upgrade, and a trusted write kept it | Not shown. The two pasts differ in the row as it was at the upgrade. A program that kept that row would see the proven rules fail on it, as the shadow did |
+| A trusted call copies a bad value from a key that another caller wrote | Not shown. The log has that read and that write, so a program could follow them |
+| A trusted caller's bad input fails on a row that it has just written | Not shown, since the old row mostly tells here too. But this is the design: a jump in a trusted caller's calls counts. `dev` is no exception, and an operator who cannot vouch for a gateway's input leaves it untrusted |
+| One caller's 65,536 writes fill the notes, and rules that spoil a trusted caller's rows then stay | Not shown. It comes from the bound on memory |
+
+So the second, third and fifth are open bugs in the README, with `TestAValueStoredBeforeAnUpgradeRollsNoSoundRulesBack` and `TestAFloodOfWritesShieldsNoRulesThatSpoilRows`. The first of those has no case of a copy.
+After a rewrite, while no proven rules can run, the stored value needs no trusted write at all. The checker found no small fix:
+
+| Option | Why not |
+|---|---|
+| Keep each row as it was before its first write, and run the failed call on that | Values in the state, with a bound, an undo and a digest: the shadow's parts again. It misses copies |
+| Let shared failures raise only the alarm | It ends both bugs by rolling back no rules that spoil rows |
+| Count each key once | A caller can spoil eleven keys, and rules that spoil one busy key would stay |
+| Stop noting a caller's writes after its window | It could then spoil a row unnoted, and roll back sound rules |
 
 ## Floods
 
@@ -40,7 +62,8 @@ A caller that sends 10,000 good calls could end a probation before anyone else h
 So its calls count after an hour, or at once if it has been the only caller since the version before. A probation that is cut short records how many of its calls proved nothing.
 Only each caller's first 10,000 calls are judged, which bounds the second opinions that a flood can cost.
 
-"Fails nearly all calls" has the same trap, since one caller can send nearly all calls. It must hold for every known caller, including those that have called only under the version before.
+"Fails nearly all calls" has the same trap, since one caller can send nearly all calls. It must hold for every caller, and those that have called only under the version before are waited for, [for a minute](bugs/probation-waits-for-the-wrong-callers.md).
+So any other caller can spare such a version by one call that passes, or that all versions fail, and the sole untrusted gateway then has only its alarm.
 
 ## The raise
 

@@ -411,6 +411,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Removing an excused voter ended its excusal, so a power cut at that moment waited for it for ever](power-cut-while-removing-the-excused.md)
 - [Four connected voters did not serve, because one of them had been silent for five seconds](price-of-an-excusal.md)
 - [Just after a change of prices, the p99 through Diameter was about 200 ms](probation-slows-calls-after-a-change-of-prices.md)
+- [A probation waited for callers that never came, and forgot those that did](probation-waits-for-the-wrong-callers.md)
 - [A learner with a hung disk was promoted, which stopped the cluster](promotion-of-a-learner-with-a-hung-disk-stops-the-cluster.md)
 - [The leader gave a vote to a newcomer that had the log but no state, and the cluster stopped answering](promotion-of-a-loading-newcomer.md)
 - [A resend in another spelling was refused as `id_reused`](protobuf-zero-makes-a-resend-id-reused.md)
@@ -632,6 +633,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The nightly total differed from the export's after a rollback](total-leaves-out-the-terms-money.md)
 - [The totals passed a returning table that lost its money, and blocked the sound one](totals-pass-a-returning-table-that-loses-its-money.md)
 - [A copy from a fast clock was declined as another request](true-copy-from-a-fast-clock-is-called-number-reused.md)
+- [To trust a caller could roll back sound rules](trust-takes-a-callers-measure-away.md)
 - [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](two-archivers-race-with-retention.md)
 - [Two exporters began one topic in different forms, and a job's steps were booked twice](two-exporters-begin-a-topic-differently.md)
 - [Two different names in a JSON call reached the rules as one](two-names-in-json-become-one-account.md)

@@ -31,3 +31,22 @@ func TestAVersionFailsItsProbationAsInACluster(t *testing.T) {
 		}
 	}
 }
+
+func TestANamedCallerDecidesAProbationOnlyIfItIsTrusted(t *testing.T) {
+	const jars = "../../cmd/rulebook/testdata/jars/"
+	for trusted, want := range map[string]uint32{"shop": 3, "another": 2} {
+		book := Start(t, jars+"v1")
+		book.Trust(trusted)
+		fill := func() (last Answer) {
+			for range 200 {
+				last = book.CallAs("shop", "fill", nil)
+			}
+			return last
+		}
+		fill()
+		book.Upgrade(jars+"stingy", Force())
+		if got := fill().Version; got != want {
+			t.Errorf("with trust in %s, version %d answers, and not %d", trusted, got, want)
+		}
+	}
+}

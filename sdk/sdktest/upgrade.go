@@ -179,3 +179,11 @@ func (b *Book) fill(module []byte, sheets build.Sheets) ([]byte, error) {
 	b.warn(warnings)
 	return module, err
 }
+
+// Trust lets a caller's calls decide a probation alone, as "rulebook trust" does. A book begins by trusting only "dev".
+func (b *Book) Trust(caller string) {
+	b.t.Helper()
+	if r := b.apply(machine.Command{Kind: machine.Trust, Name: caller}); r.Outcome != machine.OK {
+		b.t.Fatalf("cannot trust the caller: %s", r.Detail)
+	}
+}
