@@ -16,7 +16,9 @@ func (s *Server) checkHarm(ctx context.Context, c *machine.Command) *api.Refusal
 	if !slices.Contains([]machine.Kind{machine.Activate, machine.Job, machine.DropTable}, c.Kind) || c.Repair {
 		return nil
 	}
-	if known := s.backend.Catalog(); known != nil && len(known.Timers) == 0 && known.Active().Number >= c.Replaces {
+	known := s.backend.Catalog()
+	knowsItsVersion := known != nil && c.Replaces != 0 && known.Active().Number >= c.Replaces // a drop or a job's retry names none
+	if knowsItsVersion && len(known.Timers) == 0 {
 		return nil
 	}
 	_, catalog, refusal := s.look(ctx)

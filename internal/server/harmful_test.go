@@ -46,13 +46,18 @@ func (b *behind) Status() status.Status {
 }
 
 func TestAStaleCatalogLetsNoCommandPassUnchecked(t *testing.T) {
-	for _, kind := range []machine.Kind{machine.Activate, machine.Job} {
+	for _, command := range []machine.Command{
+		{Kind: machine.Activate, Replaces: 2},
+		{Kind: machine.Job, Replaces: 2},
+		{Kind: machine.Job, JobID: "a retry, which names no version"},
+		{Kind: machine.DropTable, Name: "record@1"},
+	} {
 		s := &Server{backend: new(behind), advice: new(govern.Advice), stopping: t.Context()}
 		operator := &conn{member: cluster.Member{Role: cluster.Operator}}
 		operator.singles.line = fair.New(s.advice).Connection("operator", "")
 		ctx := context.WithValue(t.Context(), connKey{}, operator)
-		if refusal := s.checkHarm(ctx, &machine.Command{Kind: kind, Replaces: 2}); refusal.GetCode() != protocol.RepairNeeded {
-			t.Errorf("a command of kind %v got %v", kind, refusal)
+		if refusal := s.checkHarm(ctx, &command); refusal.GetCode() != protocol.RepairNeeded {
+			t.Errorf("a command of kind %v, for version %d, got %v", command.Kind, command.Replaces, refusal)
 		}
 	}
 }
