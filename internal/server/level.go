@@ -76,8 +76,9 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 		case r.Status != nil && r.Status.Levels.Highest < level:
 			return LacksLevel(r.Name, r.Status, level)
 		case archiveBelow(level, r.Status) != "":
-			return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d, or is not ready for it. Nothing was changed: "+
-				"run a rulebook there that does, and wait for its line `ready`, or retire that archive", archiveBelow(level, r.Status), level)
+			return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d, or is not ready for it. "+
+				"Nothing was changed: run a rulebook there that does, and wait for its line `ready`, or retire that archive",
+				archiveBelow(level, r.Status), level)
 		}
 	}
 	return nil
