@@ -100,7 +100,7 @@ func TestASessionSpendsBundlesThenMoney(t *testing.T) {
 	s.same(len(s.account("a").Reservations), 1) // the group that no update named
 	s.ok(cc("termination", 9, 3, texts(0, 1)), granted(0, 0, Grant{}))
 	s.same(len(s.account("a").Reservations), 0)
-	s.same(s.account("a").Sessions, []Session{{ID: 9, Latest: 3, Heard: noon, Closed: true, Opened: noon}})
+	s.same(s.account("a").Sessions, []Session{{ID: 9, Latest: 3, Heard: noon, Closed: true, Opened: noon - day}})
 }
 
 func TestAGrantOfAllThatIsLeftIsFinal(t *testing.T) {
@@ -378,7 +378,7 @@ func TestSessionsAreForgotten(t *testing.T) {
 	s.declines(cc("termination", 0, 1), "unknown_session")
 	s.do(&TopupArgs{"a", 1e6}, cc("event", 0, 0, texts(0, 1)))
 	s.same(s.sessionIDs(), []uint64{1, 2, 3, 9, 4})
-	s.same(s.account("a").Sessions[3], Session{ID: 9, Latest: 1, Heard: s.now, Opened: noon})
+	s.same(s.account("a").Sessions[3], Session{ID: 9, Latest: 1, Heard: s.now, Opened: noon - day})
 
 	// One that has skipped a number outlasts those that are complete.
 	s.do(cc("initial", 5, 0), cc("termination", 5, 2))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/sdk/sdktest"
 )
 
@@ -109,6 +110,13 @@ func busyPools(t *testing.T, version string) *sdktest.Book {
 		}
 	}
 	return book
+}
+
+func TestARangeOfBusyAccountsIsLeftAloneBeforeV6(t *testing.T) {
+	if known.Bug(t, "got failed out_of_") {
+		return
+	}
+	busyPools(t, "v1").Call("provision", `{"first": 1, "count": 32}`).OK(`{"opened": 0}`)
 }
 
 // Before v6, and for an account that v6 has not seen used, rules learn that a record exists only by reading all of it.

@@ -39,7 +39,7 @@ type quota struct {
 	endedBy        uint32
 }
 
-func (q *quota) is(r tariff.Reservation) bool {
+func (q *quota) is(r tariff.ShownReservation) bool {
 	return r.ID == q.session.id && r.Number == q.number && q.name == name{r.Group, r.Part}
 }
 

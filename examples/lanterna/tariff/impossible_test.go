@@ -60,6 +60,10 @@ func TestUsageThatComesLateIsCharged(t *testing.T) {
 			n.wait(3 * day)
 			return []tariff.CreditRequest{initial, last}
 		},
+		"stored whole with no dates": func(n *network) []tariff.CreditRequest {
+			n.undated = true
+			return []tariff.CreditRequest{n.request("initial", 7, 0, seconds(0, 30)), n.request("termination", 7, 1, seconds(call, 0))}
+		},
 		"with no session": func(n *network) []tariff.CreditRequest {
 			return []tariff.CreditRequest{n.request("termination", 7, 1, seconds(call, 0))}
 		},
@@ -77,6 +81,14 @@ func TestUsageThatComesLateIsCharged(t *testing.T) {
 	}
 }
 
+func TestARepeatOfAnInitialRequestIsNotToldThatItsUsageWasRefused(t *testing.T) {
+	n := newNetwork(t)
+	r := n.request("initial", 7, 0, seconds(3000, 30))
+	n.send(r).OK(credit(4_500_000, 500_000, tariff.Grant{Units: 30}))
+	n.wait(301 * time.Second)
+	n.send(r).OK(credit(0, 500_000, tariff.Grant{Units: 30}))
+}
+
 func TestAReportOfYearsIsRefusedWhereNothingTellsWhenItBegan(t *testing.T) {
 	n, years := newNetwork(t), seconds(71_582_788, 0)
 	n.send(n.request("termination", 6, 1, years)).OK(credit(0, 5_000_000, impossible))
@@ -87,4 +99,7 @@ func TestAReportOfYearsIsRefusedWhereNothingTellsWhenItBegan(t *testing.T) {
 	unset.Made = 1e9 // Its node's clock is set during the call.
 	n.send(unset).OK(nil)
 	n.send(n.request("termination", 8, 1, years)).OK(credit(0, 5_000_000, impossible))
+
+	n.send(undated(n.request("initial", 9, 0, seconds(0, 30)))).OK(nil)
+	n.send(undated(n.request("termination", 9, 1, years))).OK(credit(0, 5_000_000, impossible))
 }

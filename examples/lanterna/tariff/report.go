@@ -69,8 +69,8 @@ func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, age i
 		if source == 0 {
 			w.shared |= q.meantBy(d.ServiceUse, ofGroup, withPart) & inForce
 		}
-		// A vague report may have taken this entry's cover in place of another's.
-		if pool := w.shared & inForce & w.covering; pool != 0 && source&^w.shared == 0 {
+		// A vague report may have taken this entry's cover in place of another's, even one that was granted after this request.
+		if pool := w.shared & (inForce | q.inForceLater[service]) & w.covering; pool != 0 && source&^w.shared == 0 {
 			lack = w.drawFromPool(pool, lack, size)
 		}
 		excess := divide(lack+size-1, size)

@@ -79,7 +79,7 @@ func (h *history) runChecked() error {
 
 // checkNoOverlap requires that at most one grant can cover any report.
 func (d *delivery) checkNoOverlap() error {
-	last := func(r tariff.Reservation) uint32 {
+	last := func(r tariff.ShownReservation) uint32 {
 		if r.Ended {
 			return r.EndedBy
 		}
@@ -202,7 +202,7 @@ func (h *history) checkAnswers(d *delivery) error {
 		bundle -= r.Bundled
 	}
 	for i, use := range d.Services {
-		rivals := slices.DeleteFunc(slices.Clone(d.after.Reservations), func(r tariff.Reservation) bool {
+		rivals := slices.DeleteFunc(slices.Clone(d.after.Reservations), func(r tariff.ShownReservation) bool {
 			return r.ID != d.Session || !nameOf(use).overlaps(name{r.Group, r.Part}) || r.Ended && r.EndedBy <= d.Number
 		})
 		grant, right := d.reply.Grants[i], false

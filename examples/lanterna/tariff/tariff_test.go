@@ -124,7 +124,7 @@ func TestV3CarriesFractionsAndKeepsReservations(t *testing.T) {
 	charge(book, "voice", 1, "").OK(`{"charged": 1334, "balance": 98666}`)
 	talk(book, 1, 0, 60).OK(nil)
 	book.Upgrade("../v3")
-	same(t, "reservations", ada(book).Reservations, tariff.Reservation{ID: 1, Service: 1, Held: 80_000, Expires: start + 300, Bought: 60, Rate: 1_333_333})
+	same(t, "reservations", ada(book).Reservations, tariff.ShownReservation{ID: 1, Service: 1, Held: 80_000, Expires: start + 300, Bought: 60, Rate: 1_333_333})
 	charge(book, "voice", 1, "").OK(`{"charged": 1334, "balance": 97332}`)
 	charge(book, "voice", 1, "").OK(`{"charged": 1333, "balance": 95999}`)
 	if s := ada(book); s.BalanceFraction != 334 || s.SpentFraction != 666 {

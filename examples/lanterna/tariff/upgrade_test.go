@@ -65,16 +65,14 @@ func busyUnder(t *testing.T, rules string) *sdktest.Book {
 	return book
 }
 
-// shown is the reply of account, without the fields that only one release has.
+// shown is the reply of account, without the fields that release 1.4.0 lacks.
 func shown(book *sdktest.Book) (fields map[string]any) {
 	if err := json.Unmarshal([]byte(book.Call("account", `{"account": "1"}`).OK(nil).Reply.String()), &fields); err != nil {
 		panic(err)
 	}
-	for list, names := range map[string][]string{"reservations": {"lent", "margin", "shared"}, "sessions": {"spare", "opened"}} {
+	for list, name := range map[string]string{"reservations": "shared", "sessions": "opened"} {
 		for _, row := range fields[list].([]any) {
-			for _, name := range names {
-				delete(row.(map[string]any), name)
-			}
+			delete(row.(map[string]any), name)
 		}
 	}
 	return fields

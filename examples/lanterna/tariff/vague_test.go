@@ -70,6 +70,18 @@ func TestAGuessAtAGroupsReportCostsNoServiceItsCover(t *testing.T) {
 	expectLeft(t, book, 50, 1_000_000)
 }
 
+// Service 1's last report is overtaken by service 2's grant, and by a report on that which names only the group.
+func TestAGuessCostsAnOvertakenReportNoCover(t *testing.T) {
+	for _, guessed := range []int64{100, 300} {
+		book := withBundle(t)
+		ask(book, "initial", 7, 0, talking(100, single(1), 0, 300)).OK(nil)
+		ask(book, "update", 7, 2, talking(100, single(2), 0, 300)).OK(nil)
+		ask(book, "update", 7, 3, talking(100, 0, guessed, 0)).OK(nil)
+		ask(book, "update", 7, 1, talking(100, single(1), 250, 0)).OK(nil)
+		expectLeft(t, book, 350-guessed, 1_000_000)
+	}
+}
+
 func TestAGroupsReportSpendsBundledUnitsFirstAndThenMoneyAtTheGrantedPrice(t *testing.T) {
 	book := withAda(t, "v1", 7_000_000)
 	ask(book, "initial", 7, 0, talking(100, single(1), 0, 100)).OK(nil)
