@@ -15,6 +15,7 @@ type memory struct {
 	pastRequests past
 	foreign      spans // in which a request may have run under another caller's name
 	backlog      backlog
+	notes        notes
 	eventKept    uint32 // of the last event
 	brief        int64  // the highest date of the events that may have had a lower kept
 	undated      int64  // the highest date of the undated traces that pastEvents has dropped
@@ -40,7 +41,7 @@ type spans []span
 
 func (m *memory) equal(n *memory) bool {
 	return m.backlog.equal(n.backlog) && m.eventKept == n.eventKept && m.brief == n.brief && m.undated == n.undated && slices.Equal(m.events, n.events) &&
-		slices.Equal(m.foreign, n.foreign) && m.pastEvents.equal(n.pastEvents) && m.pastRequests.equal(n.pastRequests)
+		slices.Equal(m.foreign, n.foreign) && m.pastEvents.equal(n.pastEvents) && m.pastRequests.equal(n.pastRequests) && m.notes.equal(n.notes)
 }
 
 func (p past) equal(q past) bool {

@@ -110,6 +110,7 @@ func (old *layout1Of140) hasPast() bool {
 
 func (old *layout1Of140) past(now int64) past {
 	p := past{Kept: old.Kept, Brief: old.Brief, Undated: old.Undated, Earlier: old.Earlier, Inherited: old.Inherited}
+	p.Notes.Horizon = old.Dated
 	traces := sdk.Slice[trace](len(old.Unordered))
 	for _, t := range old.Unordered {
 		traces = append(traces, trace{t.Session, t.Number, t.At, t.Undated})

@@ -33,6 +33,7 @@ type past struct {
 	Caller  uint64 // the mark of the last one
 	Foreign dates  // of all that ran under other callers' names, whose receipts this one cannot find
 	Backlog backlog
+	Notes   notes
 
 	Kept    uint32 // the life of the last event's receipt
 	Brief   uint32 // no event whose receipt had a shorter life is later than this
