@@ -42,7 +42,7 @@ The compiler presumably copies a struct of that size by other instructions. We d
 | Stop early, and say how many are left | A caller that ignores the new field would silently skip accounts |
 | Decline by an estimate of the cost | It refuses ranges that work today, to give another name to the same refusal |
 
-The command fails at once, with the limit's code, and changes nothing. RULES.md states that as a limit, and `TestARangeOfEightFitsInACommandHoweverBusyItsAccountsAre` holds the size that always works.
+The command fails at once, with the limit's code, and changes nothing. The README lists that as an open bug, and `TestARangeOfEightFitsInACommandHoweverBusyItsAccountsAre` holds the size that always works.
 
 ## Old gateways
 

@@ -12,7 +12,6 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestAFullShadowTellsAnOldFlawFromASpoiltRow` | It was an open bug of the shadow, which level 6 drops. [No program can tell those pasts apart](judging-a-probation-by-who-fails.md#failures-that-the-earlier-rules-share), so that is now a stated limit. `TestAProbationJudgesByWhoFails` holds what becomes of each |
 | `javascript.txtar` | The one-call example that it ran has given way to the generated client. `TestCalls`, `TestEveryPaymentArrivesOnce` and `TestGuide` hold its cases for Node.js, and `curl.txtar` those for curl |
 | `TestASecondBacklogIsChargedHoweverLongAfterTheFirst`, `TestASecondBacklogIsChargedAfterALongOneOfTheSameTime` | `TestASecondBacklogIsChargedForADayAfterTheFirst` has both of their waits, and passes. [No bounded memory](what-no-account-can-know.md) serves every wait and length |
-| `TestARangeOfBusyAccountsIsLeftAloneBeforeV6` | Its bug is not fixed, but is [a stated limit](a-clean-record-for-lanterna.md#what-did-not-change). `TestARangeOfEightFitsInACommandHoweverBusyItsAccountsAre` holds the size that always works |
 | `TestARollbackToRelease120ChargesABegunKilobyteOnce`, `TestASessionOfRelease120KeepsItsSpareOctets`, `TestRollbacksPileUpNoTraces` | No rollback reaches an earlier release's Lanterna any more. `TestABegunKilobyteIsChargedOnceWhicheverReleaseBeganIt` checks that, and the conversion |
 | `TestEachVersionReplacesThatOfRelease120AndIsRolledBack`, `TestV6ReplacesThatOfRelease130AndIsRolledBack`, `TestRandomHistoriesOutlastAnUpgradeFromRelease120AndARollback`, `TestTheCostliestRequestRunsUnderANewNameAndAfterARollback` | Likewise. `TestEachVersionOfRelease140IsConvertedAndGoesOnToTheLast`, `TestASessionByIMSIOutlastsTheConversion`, `TestRandomHistoriesOutlastTheConversion` and `TestTheCostliestRequestRunsUnderANewNameAndAfterTheConversion` have the way forward |
 | `TestAClusterThatBeganOnRelease110GoesOnThroughEveryVersion` | It is `TestAClusterThatBeganOnRelease110GoesOnThroughEveryLayout`, without v2 and v4, which change only prices |

@@ -77,3 +77,17 @@ Beyond what time allows there is no such pair for a single call, and we refuse. 
 
 Two services of one rating group hold grants at different prices, and a report names only the group. In one past the first service was used, and in the other the second. The bytes are the same.
 Here no answer is wrong by RFC 8506, which gives a rating group one price. We draw bundled units first, and from then on let each of those services use the other's cover.
+
+## The check
+
+A model that did not write this entry checked it against the six rows that release 1.4.0 had for Lanterna. **The arguments hold. Two claims went beyond them, and one row had left with neither a fix nor a proof.**
+
+| Part | Verdict |
+|---|---|
+| 1 | The count is right: every finite program answers some late request wrongly. It did not excuse our bound for sessions, where an account with 33 requests lost a call after 70 minutes. [That is fixed](bugs/live-session-shuts-out-stored-calls.md), so a session that was stored whole now has a day and a count, as an event has. Those bounds are choices of cost, and a larger memory would pass any one case just beyond them |
+| 2 | It holds, with the same reservation |
+| 3 | It holds for the rules, and the row was ended by a fix. But "five minutes" is the life of a receipt, which `--keep-events` lengthens. The changelog's first step now says so |
+| 4 | The first pair holds. "No such pair for a single call" was false for a session with no dates, [which is fixed](bugs/new-rules-for-reports-misjudge-late-ones.md). It is also false if the network dates a session's opening long after the call began, or if a call with no session lasted over a day. A broken counter sends those same bytes, so each is one more pair, in which we choose to refuse |
+| 5 | The pair holds. Its last sentence was false for an overtaken report, [which is fixed](bugs/new-rules-for-reports-misjudge-late-ones.md) |
+| The rollback to 1.2.0, the old IMSI, and the gateway of 1.3.0 | The first is now refused, and the second is fixed. The third ended with the support for that gateway |
+| `provision` and `enrol` over busy accounts | It gives no wrong answer, but a stated limit is no fix, and a host that could ask whether a record exists would cure it. It is back in the README, with its expected failure |

@@ -17,6 +17,9 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
+- [The reply of `account` moved its Protobuf fields](account-reply-moves-its-fields.md)
+- [A live data session shut out the calls that another node had stored](live-session-shuts-out-stored-calls.md)
+- [The new rules for reports misjudged three late requests](new-rules-for-reports-misjudge-late-ones.md)
 - [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
 - [A voter that briefly could not map memory stayed halted](a-voter-without-memory-stays-halted.md)
 - [The time of first sending met other features badly](first-sending-beside-other-features.md)

@@ -12,6 +12,6 @@
 No change to the rules can do it: the answer depends on 32 keys, `get` is the only import that tells of a record, and the host charges for unpacking all of it. So those 32 pools cost 1,200,000 fuel before the rules do anything, of 1,000,000.
 The cure is an import that asks whether a record exists. That is a new host level, and rules that linked it could not run at format level 4.
 
-**Test.** `TestARangeOfBusyAccountsIsEnrolledAndLeftAlone`. The rest is [now a stated limit](../a-clean-record-for-lanterna.md#what-did-not-change).
+**Test.** `TestARangeOfBusyAccountsIsEnrolledAndLeftAlone`. The rest is [still open](../a-clean-record-for-lanterna.md#what-did-not-change).
 
 **Cost.** One read of a timer for each account. Doing that for new ones too took `provision` to 99% of its fuel, so it asks only after one that existed.

@@ -207,6 +207,10 @@ func (c trial) fill(book *sdktest.Book, accounts ...string) {
 			book.Call("credit_control", r).OK(nil)
 		}
 	}
+	for session := range uint64(256) { // Each leaves a note when it is forgotten.
+		send(wideRequest("initial", 3000+session, 0))
+		send(wideRequest("termination", 3000+session, 1))
+	}
 	for session := range uint64(128) {
 		send(wideRequest("initial", 2000+session, 0))
 	}
