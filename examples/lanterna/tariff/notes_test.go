@@ -1,6 +1,7 @@
 package tariff_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -47,4 +48,14 @@ func TestCallsThatWereStoredBesideALiveSessionAreChargedOnce(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestACallThatRelease140ForgotWithNoNoteIsNotChargedAgain(t *testing.T) {
+	n := networkUnder(t, filepath.Join(release140(t), "v1"))
+	call := n.request("termination", 7, 1, seconds(30, 0))
+	n.send(call).OK(nil)
+	n.wait(2 * time.Hour)
+	n.send(n.request("initial", 1, 0, octets(0, 1000))).OK(nil)
+	convert(n.Book, "v1")
+	n.send(call).Declined("too_late")
 }

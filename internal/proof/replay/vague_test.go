@@ -16,7 +16,7 @@ func TestVagueImpossibleAndLateReportsAgreeWithTheModel(t *testing.T) {
 	t.Logf("%d commands: %v", len(h.steps), h.seen)
 	for _, want := range []string{
 		"a shared reservation", "a recounted report", "the most usage", "more than the most usage", "bad_units",
-		"an event of the backlog", "an event beyond the backlog",
+		"an event of the backlog", "an event beyond the backlog", "a stored call", "a stored call beyond the notes",
 	} {
 		if h.seen[want] == 0 {
 			t.Errorf("the history never met %s", want)
@@ -30,6 +30,7 @@ func (r *recorder) tradeVague() {
 	r.exaggerate(firstAccount + 2)
 	r.catchUp(firstAccount+3, 400)
 	r.catchUp(firstAccount+4, 2030+r.gateway.IntN(40))
+	r.storeCalls(firstAccount + 5)
 }
 
 func (r *recorder) second() int64 { return r.now / int64(time.Second) }
@@ -170,6 +171,35 @@ func (r *recorder) catchUp(number uint64, events int) {
 		if g.IntN(3) == 0 {
 			send(fresh(oneOf(g.customers, opened, opened+1, r.second())))
 		}
+	}
+	r.account(account)
+}
+
+// storeCalls delivers calls, and copies of them, that were stored for up to two days while a data session went on.
+func (r *recorder) storeCalls(number uint64) {
+	const day = 86400
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e9})
+	send := func(kind string, session uint64, number uint32, made int64) bool {
+		answer, _ := r.callOnce(&model.CreditControlArgs{
+			Account: account, Kind: kind, Session: session, Number: number, Made: made, Kept: 300,
+			Services: []model.ServiceUse{{Service: "voice", Used: 1}},
+		})
+		return answer.Outcome == model.OK
+	}
+	live := g.Uint64()
+	send("initial", live, 0, r.second())
+	var copies []func() bool
+	for i := range uint32(500) {
+		r.now += oneOf[int64](g.customers, 1, 1, 100, 100, 100, day/50) * int64(time.Second) * int64(min(1, i%250/100))
+		send("update", live, 1+i, r.second())
+		session, made := g.Uint64(), r.second()-g.Int64N(oneOf[int64](g.customers, 3*3600, 2*day))
+		for number, kind := range []string{"initial", "termination"}[g.IntN(2):] {
+			request := func() bool { return send(kind, session, uint32(number), made) }
+			r.seen[map[bool]string{true: "a stored call", false: "a stored call beyond the notes"}[request()]]++
+			copies = append(copies, request)
+		}
+		oneOf(g.customers, copies...)()
 	}
 	r.account(account)
 }
