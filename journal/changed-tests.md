@@ -1293,3 +1293,7 @@ That ended the dialog, so the second was never sent. The fault is Kamailio's, an
 It failed on a starved machine, when a new voter refused the old command line's rehearsal. That was right. A rehearsal imagines the activation at its first call,
 so accounts that were provisioned in a later second get another `rollover[].expires` under v3. With a pause of two seconds before the provisioning, all 200 of its calls differed so.
 The four voters that roll first now restart from snapshots, so they remember no provisioning. With the same pause, the story passes. No assertion changed.
+
+## `dated.txtar` drops a note before it expects `too_late`
+
+It required the refusal of a stored call that the account [can now tell from a copy](bugs/live-session-shuts-out-stored-calls.md). It now requires that call to be served, and the same refusal once a note has been dropped.
