@@ -11,7 +11,7 @@ Our own models missed both, since they copied that number.
 | Refuse a repair while steps are outstanding | To replace the code of outstanding steps is what a repair is for. It is only what level 4 gets, for the harmful cases |
 | Move the conversion to the repair's version too | The earlier timers would then run the repair's code on a layout that it cannot read |
 | Store each timer's place in its entry | Four more bytes for each timer, for what follows from its due time and the versions |
-| Derive the place and the code apart | Chosen. `internal/machine/places.go` has the rule. |
+| Derive the place and the code apart | Chosen. `internal/machine/lifecycle/places.go` has the rule. |
 
 **What follows from the rule.** A timer from before a migration keeps the last code that can read its layout. One that its own version lacks still waits, though the repair has it.
 One that fails falls due again with each later version, so the repair's code may try it several times. Skipping those tries looked tidier, but another step between two of them can cure the timer.

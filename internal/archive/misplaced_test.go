@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
@@ -26,7 +26,7 @@ func TestASnapshotThatIsNotOfItsLogIsForeign(t *testing.T) {
 	// saved returns the state after a segment, and after some batches that the log does not have, each of so many pings.
 	saved := func(after *segment, batches uint64, pings int) file {
 		state := l.keeperAt(t, open(t, l.dir), after).state
-		ping := wire.AppendSized(nil, (&machine.Command{Kind: machine.Ping}).Append(nil))
+		ping := wire.AppendSized(nil, command.Encode(command.Ping{}))
 		data := wire.AppendParcel(wire.AppendBatchHeader(nil, after.Time, wire.Seal{}), 1, 1, bytes.Repeat(ping, pings))
 		for range batches {
 			next := consensus.Position{Term: state.Position().Term, Index: state.Position().Index + 1}

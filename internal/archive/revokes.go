@@ -3,7 +3,7 @@ package archive
 import (
 	"context"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/wire"
 )
 
@@ -29,13 +29,13 @@ func (a *Archive) RevokesAfter(ctx context.Context, index uint64, name string) (
 
 func (s *segment) revokes(name string) bool {
 	var parsed wire.Batch
-	var c machine.Command
+	var c command.Command
 	for _, b := range s.batches {
 		if parsed.Parse(b.Data) != nil {
 			continue
 		}
 		for _, encoded := range parsed.Commands {
-			if machine.KindOf(encoded) == machine.Revoke && c.Parse(encoded) == nil && c.Name == name && c.By != name {
+			if command.KindOf(encoded) == command.KindRevoke && c.Parse(encoded) == nil && c.Body == (command.Revoke{Name: name}) && c.By != name {
 				return true
 			}
 		}

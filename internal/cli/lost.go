@@ -14,6 +14,7 @@ import (
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
@@ -137,7 +138,7 @@ func (r *lostReport) markRanLater(indexes []uint64) {
 	}
 }
 
-func (r *lostReport) add(catalog *machine.Catalog, encoded []byte, lost replica.LostCommand, receipt *machine.Receipt) {
+func (r *lostReport) add(catalog *lifecycle.Catalog, encoded []byte, lost replica.LostCommand, receipt *machine.Receipt) {
 	if lost.Describe(catalog, encoded, receipt) {
 		r.Commands = append(r.Commands, lost)
 	}

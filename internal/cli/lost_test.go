@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
@@ -76,13 +77,12 @@ func TestResendsAreToldFromLostCommandsBeforeASnapshot(t *testing.T) {
 			var batches []client.LogBatch
 			for i, s := range append(c.kept, c.lost...) {
 				now := began + s.at*int64(time.Second)
-				command := machine.Command{Kind: machine.Ping}
+				cmd := command.Command{Body: command.Ping{}}
 				if !s.ping {
-					command = machine.Command{Kind: machine.Call, ID: machine.ID{1}, By: "shop", Method: "add", Args: args,
-						Deadline: now + (s.deadline+1)*int64(time.Second), Life: s.life * int64(time.Second), Sequence: s.number}
+					cmd = command.Command{ID: command.ID{1}, By: "shop", Deadline: now + (s.deadline+1)*int64(time.Second), Life: s.life * int64(time.Second), Sequence: s.number, Body: command.Call{Method: "add", Args: args}}
 				}
 				at.Index++
-				data := wire.AppendParcel(wire.AppendBatchHeader(nil, now, wire.Seal{}), 1, uint64(i+1), wire.AppendSized(nil, command.Append(nil)))
+				data := wire.AppendParcel(wire.AppendBatchHeader(nil, now, wire.Seal{}), 1, uint64(i+1), wire.AppendSized(nil, cmd.Append(nil)))
 				if !s.afterSnapshot {
 					_, err := replay.Run([]consensus.Batch{{Position: at, Data: data}}, node.End, nil)
 					must(t, err)
@@ -135,9 +135,9 @@ func TestADroppedCallIsListedIfItsMethodEverWrote(t *testing.T) {
 	reads.Description = new(*writes.Description)
 	reads.Description.Methods = slices.Clone(writes.Description.Methods)
 	reads.Description.Find("add").ReadOnly = true
-	call := (&machine.Command{Kind: machine.Call, Method: "add"}).Append(nil)
-	for first, wrote := range map[*machine.Version]bool{writes: true, &reads: false} {
-		if listed := new(replica.LostCommand).Describe(&machine.Catalog{Versions: []machine.Version{*first, reads}}, call, nil); listed != wrote {
+	call := command.Encode(command.Call{Method: "add"})
+	for first, wrote := range map[*lifecycle.Version]bool{writes: true, &reads: false} {
+		if listed := new(replica.LostCommand).Describe(&lifecycle.Catalog{Versions: []lifecycle.Version{*first, reads}}, call, nil); listed != wrote {
 			t.Errorf("an earlier version wrote: %v, and the call is listed: %v", wrote, listed)
 		}
 	}

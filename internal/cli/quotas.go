@@ -12,7 +12,7 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/size"
@@ -97,10 +97,10 @@ func (c *quotasCommand) fitObservers(ctx context.Context, present []status.Quota
 		return change, err
 	}
 	for _, m := range members.where(func(m member) bool { return m.observer && m.Status != nil }) {
-		if change.Records == 0 && server.CheckMemoryOf(m.Status, present, machine.Quotas(change)) != nil {
+		if change.Records == 0 && server.CheckMemoryOf(m.Status, present, settings.Quotas(change)) != nil {
 			change.Records = status.RecordsBeside(present, change.Receipts, change.LongReceipts)
 		}
-		if refusal := server.CheckMemoryOf(m.Status, present, machine.Quotas(change)); refusal != nil {
+		if refusal := server.CheckMemoryOf(m.Status, present, settings.Quotas(change)); refusal != nil {
 			return change, &client.Error{Code: refusal.Code, Message: refusal.Message}
 		}
 	}
@@ -133,7 +133,7 @@ func (c *quotasCommand) fitting(ctx context.Context, present []status.Quota) (cl
 	if least == size.Unknown {
 		return client.Quotas{}, errors.New("no replica knows how much memory it has. No quota was changed: give their sizes instead")
 	}
-	fitted := machine.QuotasFor(least, level)
+	fitted := settings.QuotasFor(least, level)
 	limits := map[string]int64{status.Records: fitted.Records, status.Receipts: fitted.Receipts, status.LongReceipts: fitted.LongReceipts}
 	for _, q := range present {
 		if limit := limits[q.Name]; limit < min(q.Used, q.Limit) {
@@ -146,10 +146,10 @@ func (c *quotasCommand) fitting(ctx context.Context, present []status.Quota) (cl
 
 // firstQuotas returns those of a new cluster, of which some replicas share a machine's memory. They are never below the usual ones,
 // since a cluster is often made on a smaller machine than it runs on. The replicas' own guard protects those that are smaller.
-func firstQuotas(memory int64, replicas int) machine.Quotas {
-	fitting := machine.QuotasFor(memory/int64(replicas), release.Highest)
+func firstQuotas(memory int64, replicas int) settings.Quotas {
+	fitting := settings.QuotasFor(memory/int64(replicas), release.Highest)
 	if memory == size.Unknown || fitting.Records < status.UsualRecords {
-		return machine.Quotas{Records: status.UsualRecords, Receipts: status.UsualReceipts, LongReceipts: status.UsualLongReceipts}
+		return settings.Quotas{Records: status.UsualRecords, Receipts: status.UsualReceipts, LongReceipts: status.UsualLongReceipts}
 	}
 	return fitting
 }

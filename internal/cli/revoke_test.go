@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -19,8 +19,8 @@ func TestARevocationWarnsOfVoidOrdersDespiteAStall(t *testing.T) {
 	var stalled atomic.Int32 // for so many more statuses
 	address := doctored{
 		Backend: c.Replicas[0].Node,
-		submit: func(command []byte) {
-			if machine.KindOf(command) == machine.Revoke {
+		submit: func(cmd []byte) {
+			if command.KindOf(cmd) == command.KindRevoke {
 				stalled.Store(3)
 			}
 		},

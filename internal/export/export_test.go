@@ -9,6 +9,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -40,15 +41,15 @@ func newLedger(t *testing.T, version string, openings ...string) ledger {
 	t.Cleanup(l.Close)
 	open := l.Catalog().Active().Description.Methods[0]
 	for _, args := range openings {
-		l.apply(machine.Command{Kind: machine.Call, Method: open.Name, Args: must(open.Args.FromJSON(nil, []byte(args)))})
+		l.apply(command.Command{Body: command.Call{Method: open.Name, Args: must(open.Args.FromJSON(nil, []byte(args)))}})
 	}
 	return l
 }
 
-func (l ledger) apply(c machine.Command) {
+func (l ledger) apply(c command.Command) {
 	must(0, l.Apply(began, [][]byte{c.Append(nil)}, func(_ int, r *machine.Receipt) {
 		if r.Outcome != machine.OK {
-			l.t.Errorf("%v got %+v", c.Kind, r)
+			l.t.Errorf("%v got %+v", c.Kind(), r)
 		}
 	}))
 }
@@ -56,10 +57,10 @@ func (l ledger) apply(c machine.Command) {
 func (l ledger) activate(module []byte, when int64) {
 	hash := protocol.HashOf(module)
 	for at := 0; at < len(module); at += protocol.ChunkSize {
-		l.apply(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+protocol.ChunkSize, len(module))]})
+		l.apply(command.Command{Body: command.Stage{Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+protocol.ChunkSize, len(module))]}})
 	}
-	l.apply(machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
-	l.apply(machine.Command{Kind: machine.Activate, Module: hash, Replaces: 1, At: when})
+	l.apply(command.Command{Body: command.Ready{Module: hash, Voter: 1}})
+	l.apply(command.Command{Body: command.Activate{Module: hash, Replaces: 1, At: when}})
 }
 
 func (l ledger) export(instant int64) (*Summary, string) {
@@ -85,7 +86,7 @@ func TestAnExportRunsMoreStepsThanOneCommandMay(t *testing.T) {
 	const seconds = 10_000
 	l := newLedger(t, "plans/v1", `{"account": "hermes", "region": "mercury"}`, `{"account": "ann", "region": "north"}`)
 	job := l.Catalog().Active().Description.Jobs[0]
-	l.apply(machine.Command{Kind: machine.Job, Name: job.Name, JobID: "1", Args: must(job.Args.FromJSON(nil, []byte(`{"amount": 5}`)))})
+	l.apply(command.Command{Body: command.Job{Name: job.Name, JobID: "1", Args: must(job.Args.FromJSON(nil, []byte(`{"amount": 5}`)))}})
 
 	s, text := l.export(began + seconds*1e9)
 	if got, want := fmt.Sprint(s.Records, s.Converted, s.Steps, s.Totals["money"]), fmt.Sprint(4, 0, seconds+3, 107-10*seconds+107+5-10); got != want {
@@ -100,7 +101,7 @@ func TestAnExportRunsMoreStepsThanOneCommandMay(t *testing.T) {
 // The conversion fails for member 7. Its timer waits for the repair, while the other's runs.
 func TestAStuckEntryIsExportedWholeAndApart(t *testing.T) {
 	l := newLedger(t, "dues/cheap", `{"first": 6, "last": 7, "every": 1000}`)
-	must(0, l.Apply(began+1, [][]byte{(&machine.Command{Kind: machine.Ping}).Append(nil)}, func(int, *machine.Receipt) {}))
+	must(0, l.Apply(began+1, [][]byte{command.Encode(command.Ping{})}, func(int, *machine.Receipt) {}))
 	l.activate(rules(t, "dues/jammed"), 0)
 	s, text := l.export(began + 2e9)
 	const want = `{"key":"7","record":null,"stuck":{"reason":"trap","layout":1,"record":{"paid":1,"gifts":0,"every":1000,"grow":0,"notes":""},` +
@@ -113,7 +114,7 @@ func TestAStuckEntryIsExportedWholeAndApart(t *testing.T) {
 func TestAnExportCountsTheRowsOfATableThatTheActiveRulesLack(t *testing.T) {
 	const wallet = "../../../internal/rehearsal/testdata/wallet/"
 	l := newLedger(t, wallet+"first")
-	l.apply(machine.Command{Kind: machine.Call, Method: "fill", Args: []byte("\n\x03ann")})
+	l.apply(command.Command{Body: command.Call{Method: "fill", Args: []byte("\n\x03ann")}})
 	l.activate(rules(t, wallet+"without"), 0)
 	if s, text := l.export(began); s.Totals["money"].Int64() != 100+900 {
 		t.Errorf("the totals are %v, of\n%s", s.Totals, text)
@@ -123,7 +124,7 @@ func TestAnExportCountsTheRowsOfATableThatTheActiveRulesLack(t *testing.T) {
 func TestAnEarlierVersionsFailingTotalHidesNoOtherRow(t *testing.T) {
 	const wallet = "../../../internal/rehearsal/testdata/wallet/"
 	l := newLedger(t, wallet+"uncountable")
-	l.apply(machine.Command{Kind: machine.Call, Method: "fill", Args: []byte("\n\x03ann")})
+	l.apply(command.Command{Body: command.Call{Method: "fill", Args: []byte("\n\x03ann")}})
 	l.activate(rules(t, wallet+"without"), 0)
 	if s, text := l.export(began); s.Totals["money"].Int64() != 100 || s.Uncounted != 0 {
 		t.Errorf("the totals are %v, without %d keys of\n%s", s.Totals, s.Uncounted, text)

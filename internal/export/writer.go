@@ -14,6 +14,7 @@ import (
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -37,7 +38,7 @@ type compressor interface {
 
 // A writer turns stored entries into lines, on one goroutine.
 type writer struct {
-	catalog    *machine.Catalog
+	catalog    *lifecycle.Catalog
 	printer    *machine.Printer
 	settler    *machine.Settler
 	instant    int64
@@ -54,7 +55,7 @@ type writer struct {
 	share big.Int
 }
 
-func newWriter(c *machine.Catalog, loader machine.Loader, instant int64, compression Compression) (*writer, error) {
+func newWriter(c *lifecycle.Catalog, loader lifecycle.Loader, instant int64, compression Compression) (*writer, error) {
 	active := c.Active()
 	var err error
 	w := &writer{
@@ -109,7 +110,7 @@ func (w *writer) line(ctx context.Context, r table.Record) error {
 	if settled.Stuck != nil {
 		return w.stuck(&settled)
 	}
-	if w.catalog.AwaitsPass(r.Layout) && w.catalog.Migration.Kind == machine.Converting {
+	if w.catalog.AwaitsPass(r.Layout) && w.catalog.Migration.Kind == lifecycle.Converting {
 		w.tally.Converted++
 	}
 	if w.text, err = w.printer.AppendEntry(w.text, settled.Entry, settled.Record.Layout); err != nil {

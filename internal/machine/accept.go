@@ -2,6 +2,7 @@ package machine
 
 import (
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/machine/table"
 )
@@ -44,7 +45,7 @@ type inTurn struct{ *Machine }
 func (m inTurn) firstCopy(d *draft) (kept.Receipt, bool) { return m.receipts.Find(&d.lookup) }
 
 func (m inTurn) admits(d *draft) bool {
-	return m.hasRoom(d.class, m.upgrades.quota(d.class), d.lookup.ID)
+	return m.hasRoom(d.class, m.catalog.ReceiptQuota(d.class), d.lookup.ID)
 }
 
 func (m inTurn) progress(d *draft) (kept.Sequence, *Receipt) {
@@ -59,7 +60,7 @@ func (m inTurn) progress(d *draft) (kept.Sequence, *Receipt) {
 func (m inTurn) call(d *draft) error {
 	if !d.executed || !m.stands(&d.execution) {
 		if d.executed {
-			m.block.plan.learn(&d.envelope, d.accesses)
+			m.block.plan.learn(&d.Envelope, d.accesses)
 		}
 		if err := m.workers[0].execute(&d.order, m.table.Pending(), m.room(), &d.execution); err != nil {
 			return err
@@ -101,7 +102,7 @@ func (m *Machine) accept(d *draft) error {
 	if d.advances {
 		m.receipts.KeepSequence(d.sequence, &m.undo.receipts)
 	}
-	if d.advances && d.Kind == Call {
+	if d.advances && d.Kind == command.KindCall {
 		m.recall.note(d.sequence.ID, d.sequence.Ran, d.fingerprint, &d.receipt)
 	}
 	m.advance(d.link)
@@ -120,12 +121,8 @@ func (m *Machine) acceptCall(o *order, e *execution) error {
 	}
 	m.table.Accept(e.accesses, &m.undo.records)
 	m.undo.replaced += e.replaces
-	m.dropStuck(e.accesses)
-	if e.jobFailures > 0 {
-		m.countJobFailures(e.jobFailures)
-	}
-	if m.upgrades.migration != nil && m.unconverted() == 0 {
-		m.endMigration()
+	if m.catalog.Migration != nil {
+		m.followPass(e)
 	}
 	m.fuel = e.fuel
 	m.effort.count(e)
@@ -136,10 +133,10 @@ func (m *Machine) acceptCall(o *order, e *execution) error {
 func (m *Machine) advance(link []byte) {
 	m.index++
 	b := m.chain.Append(m.buf[:0])
-	b = m.table.Sum().Plus(m.receipts.Sum()).Plus(m.upgrades.sum).Append(b)
+	b = m.table.Sum().Plus(m.receipts.Sum()).Plus(m.catalog.Sum()).Append(b)
 	m.buf = append(b, link...)
 	m.chain = table.Hash(m.buf, m.seed)
-	if m.index%uint64(m.upgrades.limits.DigestEvery) == 0 {
+	if m.index%uint64(m.catalog.Limits.DigestEvery) == 0 {
 		m.recordDigest()
 	}
 }

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 )
 
@@ -14,11 +15,11 @@ const mostReplaced = 64 << 20
 // batchHasRoom always holds for a batch's first write, so that each call can run in some batch.
 func (m *Machine) batchHasRoom(e *execution) bool {
 	used := m.undo.replaced
-	return used+e.replaces <= mostReplaced || used == 0 || e.replaces == 0 || !release.BatchesHaveAnAllowance.At(m.upgrades.level)
+	return used+e.replaces <= mostReplaced || used == 0 || e.replaces == 0 || !release.BatchesHaveAnAllowance.At(m.catalog.Level)
 }
 
 // refuseForBatch uses the code at which the Go clients of every release send a call again at once.
 func (e *execution) refuseForBatch() {
-	*e = execution{needs: noRoom}
+	*e = execution{needs: settings.NoRoom}
 	e.refuseForNow(protocol.CatchingUp, "the calls before this one in its batch have replaced %d MiB of records, which is all that one batch may; try again", mostReplaced>>20)
 }

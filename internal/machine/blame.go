@@ -1,9 +1,8 @@
 package machine
 
 import (
-	"slices"
-
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/codec"
 	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
@@ -17,10 +16,10 @@ const trustedCaller outcomes.Caller = 0
 
 // callerOf returns what the counts know a name by.
 func (w *worker) callerOf(name []byte) outcomes.Caller {
-	if !release.ProbationJudgesCallers.At(w.upgrades.level) {
+	if !release.ProbationJudgesCallers.At(w.catalog.Level) {
 		return hashCaller(name, w.seed)
 	}
-	if stem := w.upgrades.stemOf(name); !w.upgrades.trusts(stem) {
+	if stem := w.catalog.StemOf(name); !w.catalog.Trusts(stem) {
 		return hashCaller(stem, w.seed)
 	}
 	return trustedCaller
@@ -32,13 +31,13 @@ func hashCaller(name []byte, seed uint64) outcomes.Caller {
 
 // counted returns a call that ran, as a count of one.
 func (e *execution) counted() protocol.Outcomes {
-	return protocol.Outcomes{Calls: 1, Declined: uint32(flag(e.outcome == Declined)), Failed: uint32(flag(e.outcome == Failed))}
+	return protocol.Outcomes{Calls: 1, Declined: uint32(codec.Flag(e.outcome == Declined)), Failed: uint32(codec.Flag(e.outcome == Failed))}
 }
 
 // watch counts the call just answered: towards the active version's probation, and for that of the next version.
 // After an error nothing has changed.
 func (m *Machine) watch(o *order, e *execution) error {
-	if !release.ProbationJudgesCallers.At(m.upgrades.level) {
+	if !release.ProbationJudgesCallers.At(m.catalog.Level) {
 		return m.watchBelowLevel6(o, e)
 	}
 	if m.counts.Probation != nil {
@@ -62,14 +61,14 @@ func (m *Machine) partyOf(e *execution) outcomes.Party {
 
 func (m *Machine) remember(by outcomes.Party, e *execution) {
 	if len(m.counts.Recent) == 0 {
-		m.counts.Recent = make([]outcomes.Split, len(m.upgrades.active().Description.Methods))
+		m.counts.Recent = make([]outcomes.Split, len(m.catalog.Active().Description.Methods))
 	}
 	m.counts.Remember(int(e.position), by, e.counted())
 }
 
 // watchUnproven may come to a verdict. The call that is one too many is the last under its version, just as an activating command is.
 func (m *Machine) watchUnproven(o *order, e *execution) error {
-	v, p, roster := m.upgrades.active(), m.counts.Probation, m.counts.Roster
+	v, p, roster := m.catalog.Active(), m.counts.Probation, m.counts.Roster
 	before := *p
 	if countSteps(e.log) > 0 {
 		m.noteWrites(outcomes.Steps, e)
@@ -84,7 +83,7 @@ func (m *Machine) watchUnproven(o *order, e *execution) error {
 			*p, p.Methods[e.position], m.tally, m.counts.Roster = before, method, tally, roster
 			return err
 		}
-		if m.upgrades.active().Number != v.Number {
+		if m.catalog.Active().Number != v.Number {
 			return nil
 		}
 	}
@@ -106,7 +105,7 @@ func (m *Machine) noteWrites(by outcomes.Party, e *execution) {
 
 // hear counts a call, and acts on what it shows.
 func (m *Machine) hear(by outcomes.Party, o *order, e *execution) (err error) {
-	v, p, position := m.upgrades.active(), m.counts.Probation, int(e.position)
+	v, p, position := m.catalog.Active(), m.counts.Probation, int(e.position)
 	p.Count(position, by, e.counted())
 	m.tally.Calls++
 	var finding outcomes.Finding
@@ -142,9 +141,7 @@ func (m *Machine) hear(by outcomes.Party, o *order, e *execution) (err error) {
 		return m.failProbation(m.tally, jump)
 	}
 	if !v.Probation.Inconclusive {
-		m.publish(m.upgrades.withProbation(func(p *protocol.Probation) {
-			p.Inconclusive, p.TrippedBy, p.Jump = true, clip(string(o.by), byBytes), jump
-		}))
+		m.catalog = m.catalog.WithInconclusive(string(o.By), jump)
 	}
 	return nil
 }
@@ -169,84 +166,56 @@ func (m *Machine) examine(by outcomes.Party, o *order, e *execution) (outcomes.F
 		keys[i] = table.Hash(e.accesses[i].Key(), m.seed).Lo
 	}
 	source, found, written := m.counts.Probation.Source(by, keys)
-	unexcused := found && m.Catalog().provenReferee() == nil
+	unexcused := found && m.Catalog().ProvenReferee() == nil
 	return outcomes.Failure{Source: source, Counts: found && written || unexcused, Unexcused: unexcused}, nil
 }
 
 // endProbationIfOver fails an inconclusive one, and leaves its version active. Nothing else changes, since one caller may be why.
 func (m *Machine) endProbationIfOver() {
-	p := &m.upgrades.active().Probation
+	p := &m.catalog.Active().Probation
 	switch {
 	case p.Verdict != protocol.ProbationRunning || m.tally.Calls < p.Window || m.counts.Probation.Progress(m.time) < p.Window:
 	case p.Inconclusive:
-		m.publish(m.judged(protocol.ProbationFailed, m.tally, p.Jump))
+		m.endProbation(protocol.ProbationFailed, m.tally, p.Jump)
 	default:
-		m.publish(m.judged(protocol.ProbationPassed, m.tally, protocol.Jump{}))
+		m.endProbation(protocol.ProbationPassed, m.tally, protocol.Jump{})
 	}
 }
 
-// discounted returns how many of the running probation's calls prove nothing, if it is cut short now.
-func (m *Machine) discounted() uint32 {
-	switch {
-	case m.counts.Probation == nil:
-		return 0
-	case m.upgrades.active().Probation.Inconclusive:
-		return m.tally.Calls
-	}
-	return m.tally.Calls - m.counts.Probation.Progress(m.time)
-}
-
-// countsFor returns the counts with which the next version begins. Methods are paired by name.
-func (m *Machine) countsFor(next *Version, rises Rises) outcomes.Counts {
-	if !release.ProbationJudgesCallers.At(m.upgrades.level) || next.Probation.Verdict != protocol.ProbationRunning {
-		return m.counts.Next()
-	}
-	earlier, expected := make([]int, len(next.Description.Methods)), rises.expected()
-	for i, method := range next.Description.Methods {
-		at, existed := m.upgrades.active().Description.Method(method.Name)
-		earlier[i] = at
-		if !existed || rises == (Rises{}) || slices.Contains(expected, method.Name) {
-			earlier[i] = -1
-		}
-	}
-	return m.counts.NextOnProbation(rises.Limits, m.time, earlier)
-}
-
-func (e *encoder) counts(c *outcomes.Counts, level int) {
+func encodeCounts(e *codec.Encoder, c *outcomes.Counts, level int) {
 	if !release.ProbationJudgesCallers.At(level) {
 		return
 	}
 	p := c.Probation
-	e.flag(len(c.Recent) > 0)
-	e.flag(p != nil)
+	e.Flag(len(c.Recent) > 0)
+	e.Flag(p != nil)
 	if p != nil {
-		e.riseLimits(p.Limits)
-		e.int64(p.Began)
-		e.flag(p.Accustomed)
-		e.count(len(p.Writes))
+		p.Limits.Encode(e)
+		e.Int64(p.Began)
+		e.Flag(p.Accustomed)
+		e.Count(len(p.Writes))
 		for _, w := range p.Writes {
-			e.uint64(uint64(w))
+			e.Uint64(uint64(w))
 		}
 	}
-	c.EachNumber(func(n *uint32) { e.uint32(*n) })
+	c.EachNumber(func(n *uint32) { e.Uint32(*n) })
 }
 
-func (d *decoder) counts(u *upgrades) (c outcomes.Counts) {
-	if !release.ProbationJudgesCallers.At(u.level) {
+func decodeCounts(d *codec.Decoder, level, methods int) (c outcomes.Counts) {
+	if !release.ProbationJudgesCallers.At(level) {
 		return c
 	}
-	methods := len(u.active().Description.Methods)
-	if d.flag() {
+	if d.Flag() {
 		c.Recent = make([]outcomes.Split, methods)
 	}
-	if d.flag() {
-		p := &outcomes.Probation{Limits: d.riseLimits(), Began: d.int64(), Accustomed: d.flag(), Methods: make([]outcomes.Comparison, methods)}
-		for range d.count() {
-			p.Writes = append(p.Writes, outcomes.Write(d.uint64()))
+	if d.Flag() {
+		p := &outcomes.Probation{Limits: outcomes.DecodeLimits(d), Began: d.Int64(), Accustomed: d.Flag(), Methods: make([]outcomes.Comparison, methods)}
+		for range d.Count() {
+			p.Writes = append(p.Writes, outcomes.Write(d.Uint64()))
 		}
-		d.require(len(p.Writes) <= outcomes.MostWrites)
+		d.Require(len(p.Writes) <= outcomes.MostWrites)
 		c.Probation = p
 	}
-	c.EachNumber(func(n *uint32) { *n = d.uint32() })
+	c.EachNumber(func(n *uint32) { *n = d.Uint32() })
 	return c
 }

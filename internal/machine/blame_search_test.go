@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 )
 
@@ -28,7 +29,7 @@ var hostileDeeds = slices.Sorted(maps.Keys(deeds))
 func (s *siege) attack(mayWriteTheirs bool) {
 	mix := []string{oneOf(s.Rand, hostileDeeds...), oneOf(s.Rand, hostileDeeds...)}[:1+s.IntN(2)]
 	theirs := mayWriteTheirs && s.IntN(2) == 0
-	var calls []Command
+	var calls []command.Command
 	for range oneOf(s.Rand, 1, 5, 30, 120, 700) {
 		key := "mine"
 		if theirs {
@@ -36,12 +37,12 @@ func (s *siege) attack(mayWriteTheirs bool) {
 		}
 		calls = append(calls, s.deed(oneOf(s.Rand, "x", "x+2", "x+3"), oneOf(s.Rand, mix...), key))
 	}
-	s.order(oneOf(s.Rand, 0, 2*time.Second), append(calls, Command{Kind: Wake, Key: []byte("mine")})...)
+	s.order(oneOf(s.Rand, 0, 2*time.Second), append(calls, command.Command{Body: command.Wake{Key: []byte("mine")}})...)
 }
 
 // serve is a round of honest calls, of which a few are declined under any rules.
 func (s *siege) serve() {
-	var calls []Command
+	var calls []command.Command
 	for i := range 40 {
 		deed := "pays"
 		if s.IntN(20) == 0 {
@@ -106,7 +107,7 @@ func (l *till) replayRoughly(seed uint64) {
 	for _, batch := range l.log {
 		if from := m.Index(); r.IntN(3) == 0 {
 			stray := l.deed(oneOf(r, "gy", "stranger"), oneOf(r, hostileDeeds...), "k1")
-			apply(Batch{Time: batch.Time, Commands: encodeAll(slices.Repeat([]Command{stray}, 110))})
+			apply(Batch{Time: batch.Time, Commands: encodeAll(slices.Repeat([]command.Command{stray}, 110))})
 			m.Rewind(from)
 		}
 		apply(batch)

@@ -13,7 +13,10 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/outcomes"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 )
 
@@ -32,13 +35,13 @@ func startTill(t *testing.T, level int) *till {
 	if err != nil {
 		t.Fatal(err)
 	}
-	g := Genesis{Seed: 7, Voters: 1, Level: level, Module: wasm, Trusted: []string{"gy"}, Limits: Limits{DigestEvery: 500}}
+	g := Genesis{Seed: 7, Voters: 1, Level: level, Module: wasm, Trusted: []string{"gy"}, Limits: settings.Limits{DigestEvery: 500}}
 	l := &till{Machine: start(t, g, Options{}), t: t, genesis: g}
 	t.Cleanup(l.Close)
 	return l
 }
 
-func (l *till) order(after time.Duration, commands ...Command) {
+func (l *till) order(after time.Duration, commands ...command.Command) {
 	batch := Batch{Time: l.Time() + int64(after), Commands: encodeAll(commands)}
 	if err := l.ApplyAll([]Batch{batch}); err != nil {
 		l.t.Fatal(err)
@@ -49,10 +52,9 @@ func (l *till) order(after time.Duration, commands ...Command) {
 
 func (l *till) upgrade(variant string, terms protocol.Terms) {
 	commands := upgradeCommands(l.Machine, bytes.Replace(l.genesis.Module, []byte("variant=_1"), []byte("variant="+variant), 1), nil)
-	activate := &commands[len(commands)-1]
-	activate.Probation, activate.Rises = terms, UsualRises(terms, "")
+	amend(&commands[len(commands)-1], func(a *command.Activate) { a.Probation, a.Rises = terms, outcomes.UsualRises(terms, "") })
 	l.order(0, commands...)
-	if l.Catalog().Active().Module != activate.Module {
+	if l.Catalog().Active().Module != moduleOf(commands) {
 		l.t.Fatalf("the upgrade to %s was refused", variant)
 	}
 }
@@ -65,7 +67,7 @@ var deeds = map[string]struct{ method, args string }{
 	"is-declined": {"charge", `"parts": 8`}, "is-newly-declined": {"charge", `"parts": 7`},
 }
 
-func (l *till) deed(by, deed, key string) Command {
+func (l *till) deed(by, deed, key string) command.Command {
 	c := call(l.t, l.Machine, deeds[deed].method, `{"key": %q, %s}`, key, deeds[deed].args)
 	c.By = by
 	return c
@@ -79,19 +81,20 @@ func (l *till) play(script string) {
 			l.upgrade(w[1], protocol.UsualTerms)
 		case "wait":
 			d, _ := time.ParseDuration(w[1])
-			l.order(d, Command{Kind: Ping})
+			l.order(d, command.Command{Body: command.Ping{}})
 		case "raise":
-			l.order(0, Command{Kind: RaiseLevel, Level: release.Highest})
+			l.order(0, command.Command{Body: command.RaiseLevel{Level: release.Highest}})
 		case "wake":
-			l.order(0, Command{Kind: Wake, Key: []byte(w[1])})
+			l.order(0, command.Command{Body: command.Wake{Key: []byte(w[1])}})
 		case "resume":
-			l.order(0, Command{Kind: Resume})
+			l.order(0, command.Command{Body: command.Resume{}})
 		case "trust", "distrust", "revoke":
-			l.order(0, Command{Kind: map[string]Kind{"trust": Trust, "distrust": Distrust, "revoke": Revoke}[w[0]], Name: w[1]})
+			bodies := map[string]command.Body{"trust": command.Trust{Name: w[1]}, "distrust": command.Distrust{Name: w[1]}, "revoke": command.Revoke{Name: w[1]}}
+			l.order(0, command.Command{Body: bodies[w[0]]})
 		default:
 			callers := strings.Split(w[0], "/")
 			n, _ := strconv.Atoi(w[2])
-			calls := make([]Command, n)
+			calls := make([]command.Command, n)
 			for i := range calls {
 				by := strings.ReplaceAll(callers[i%len(callers)], "*", strconv.Itoa(i))
 				calls[i] = l.deed(by, w[1], append(w[3:], by)[0])
@@ -225,27 +228,27 @@ func TestAProbationTakesBoundedMemory(t *testing.T) {
 	l := startTill(t, release.Highest)
 	l.upgrade("d1", protocol.Terms{Window: 1_000_000, Allowed: 100})
 	l.play("c* pays 70000")
-	var e encoder
-	if e.counts(&l.counts, release.Highest); len(e) > 11*outcomes.MostWrites || len(l.counts.Probation.Writes) != outcomes.MostWrites {
+	var e codec.Encoder
+	if encodeCounts(&e, &l.counts, release.Highest); len(e) > 11*outcomes.MostWrites || len(l.counts.Probation.Writes) != outcomes.MostWrites {
 		t.Errorf("the counts take %d bytes, with %d writes", len(e), len(l.counts.Probation.Writes))
 	}
 }
 
 func TestTrustIsKeptInTheState(t *testing.T) {
 	l := startTill(t, release.Highest)
-	before := l.upgrades.sum
+	before := l.catalog.Sum()
 	l.play("trust shop+2, trust app, trust shop, distrust gy+3, distrust nobody")
 	m := restore(t, save(t, l.Snapshot()), l.options)
 	defer m.Close()
-	if err := m.Refound(3); err != nil || !slices.Equal(m.Catalog().Trusted, []string{"app", "shop"}) || l.upgrades.sum == before {
+	if err := m.Refound(3); err != nil || !slices.Equal(m.Catalog().Trusted, []string{"app", "shop"}) || l.catalog.Sum() == before {
 		t.Errorf("a restored cluster trusts %v: %v", m.Catalog().Trusted, err)
 	}
-	for i := range mostTrusted {
-		if r := receiptOf(t, m, Command{Kind: Trust, Name: fmt.Sprint("c", i)}); (r.Outcome == OK) != (i+2 < mostTrusted) {
+	for i := range settings.MostTrusted {
+		if r := receiptOf(t, m, command.Command{Body: command.Trust{Name: fmt.Sprint("c", i)}}); (r.Outcome == OK) != (i+2 < settings.MostTrusted) {
 			t.Errorf("name %d got %+v", i, r)
 		}
 	}
-	if r := receiptOf(t, startTill(t, 5).Machine, Command{Kind: Trust, Name: "gy"}); r.Reason != protocol.WrongLevel {
+	if r := receiptOf(t, startTill(t, 5).Machine, command.Command{Body: command.Trust{Name: "gy"}}); r.Reason != protocol.WrongLevel {
 		t.Errorf("at level 5, got %+v", r)
 	}
 }

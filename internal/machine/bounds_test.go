@@ -3,6 +3,8 @@ package machine
 import (
 	"slices"
 	"testing"
+
+	"example.com/rulebook/internal/machine/command"
 )
 
 // What holds up other commands is the work of one command, so that must not grow with the records.
@@ -17,8 +19,8 @@ func TestNoCommandRewritesMoreThanOneStep(t *testing.T) {
 			t.Fatalf("the activation left %d of %d records unconverted", m.Usage().Unconverted, left)
 		}
 		for ; left > 0; left = m.Usage().Unconverted {
-			apply(t, m, Command{Kind: Sweep, Records: 1 << 30})
-			if done := left - m.Usage().Unconverted; done == 0 || done > uint64(m.upgrades.limits.SweepRecords) {
+			apply(t, m, command.Command{Body: command.Sweep{Records: 1 << 30}})
+			if done := left - m.Usage().Unconverted; done == 0 || done > uint64(m.catalog.Limits.SweepRecords) {
 				t.Fatalf("a step converted %d of %d records", done, left)
 			}
 		}
@@ -28,7 +30,7 @@ func TestNoCommandRewritesMoreThanOneStep(t *testing.T) {
 func TestDigestsComeEveryTenThousandCommands(t *testing.T) {
 	m := startBank(t)
 	for m.Index() < 30_000 {
-		apply(t, m, Command{Kind: Ping})
+		apply(t, m, command.Command{Body: command.Ping{}})
 		if c := m.Checkpoint(); c.Index != m.Index()/10_000*10_000 || c.Index == m.Index() && c.Digest != m.Digest() {
 			t.Fatalf("at index %d, the latest digest is %+v", m.Index(), c)
 		}

@@ -2,91 +2,40 @@ package machine
 
 import (
 	"bytes"
+	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 )
 
 // This file tells the background which entries are due. None of it is replicated state, or changes a result.
 // Its methods may be called only between batches, and not from a Batch's Done.
 
-// Contents sums up what is inside the entries.
-type Contents struct {
-	table.Census
-	Records, Bytes uint64 // in all, as in Usage
-	// No entry is due before Earliest, and none that Scan has yet to offer before Next. Either may be too soon, until a scan has got that far.
-	Earliest, Next int64
-	// Oldest is the first version whose timers may still run, or 0 if none may.
-	Oldest uint32
-	// These are the steps that a wake, and the sweep, are likely to publish for each entry, given room.
-	WakeYield, SweepYield float64
-}
-
 // Contents costs nothing while the rules have never had a table or a timer.
-func (m *Machine) Contents() Contents {
-	r := m.upgrades.registry
-	c := Contents{Records: m.table.Len(), Bytes: m.table.Bytes(), Earliest: entry.Never, Next: entry.Never}
+func (m *Machine) Contents() lifecycle.Contents {
+	r := m.catalog.Registry
+	c := lifecycle.Contents{Records: m.table.Len(), Bytes: m.table.Bytes(), Earliest: entry.Never, Next: entry.Never}
 	c.WakeYield, c.SweepYield = max(float64(m.yields.wake), 1), float64(m.sweepYield())
-	if r.plain() {
+	if r.Plain() {
 		return c
 	}
 	m.followRetries()
 	c.Census = m.table.Census()
 	c.Earliest, c.Next = m.table.Due()
-	if len(r.Timers) == 0 {
-		return c
-	}
-	c.Oldest = m.upgrades.oldestCode(entry.Timer{Due: c.Earliest})
-	if g := m.upgrades.migration; g != nil { // its steps may set timers that are due soon after its start
-		c.Oldest = min(c.Oldest, g.Version)
-	}
-	for _, w := range c.Waiting {
-		if r.retries(w.ID, w.After) {
-			c.Oldest = min(c.Oldest, m.upgrades.oldestCode(entry.Timer{After: w.After}))
-		}
-	}
+	c.Oldest = m.catalog.OldestWithTimers(&c)
 	return c
-}
-
-// oldestCode returns the first version whose code may run a timer.
-func (u *upgrades) oldestCode(t entry.Timer) uint32 {
-	place := u.placeOf(t).version
-	if u.converting() && place < u.migration.began {
-		return place
-	}
-	return max(place, u.registry.repair)
-}
-
-// lastWith returns the latest version that has a timer, or 0.
-func (r *Registry) lastWith(id uint8) uint32 {
-	version := len(r.bindings)
-	for version > 0 && bytes.IndexByte(r.bindings[version-1].timers, id) < 0 {
-		version--
-	}
-	return uint32(version)
-}
-
-// retries reports whether a timer that waits for a version later than after has one to run it.
-func (r *Registry) retries(id uint8, after uint32) bool { return r.lastWith(id) > after }
-
-// Overdue reports whether a timer is due by a time, and has a version to run it.
-func (r *Registry) Overdue(t entry.Timer, time int64) bool {
-	return t.Due <= time && (t.After == 0 || r.retries(t.ID, t.After))
 }
 
 // followRetries tells the table which waiting timers have a version to run them.
 func (m *Machine) followRetries() {
-	r := m.upgrades.registry
+	r := m.catalog.Registry
 	if m.hinted == r {
 		return
 	}
 	m.hinted = r
-	retries := make([]table.Retry, len(r.Timers))
-	for id := range retries {
-		version := r.lastWith(uint8(id))
-		retries[id] = table.Retry{Version: version, At: r.starts[version-1]}
-	}
-	m.table.SetRetries(retries)
+	m.table.SetRetries(r.Retries())
 }
 
 // scanEffort keeps a scan to about a tenth of a millisecond.
@@ -109,7 +58,7 @@ type Found struct {
 
 // Scan finds each entry once for each time at which it is due, the longest overdue first.
 func (m *Machine) Scan(s Scan) (found Found) {
-	if m.upgrades.registry.plain() {
+	if m.catalog.Plain() {
 		return found
 	}
 	if m.followRetries(); s.Again {
@@ -127,4 +76,26 @@ func (m *Machine) Scan(s Scan) (found Found) {
 	_, next := m.table.Due()
 	found.Enough, found.More = s.Most <= 0, next <= s.Now
 	return found
+}
+
+// StuckTimers returns a few of the timers that DescribeTimers counts as failed or waiting, from a place in the table that is 0 at first.
+// It also returns where to go on, which is 0 at the end. Like Scan, it is short, and runs between batches.
+func (m *Machine) StuckTimers(from uint32) (stuck []status.StuckTimer, next uint32) {
+	r := m.catalog.Registry
+	next = m.table.VisitWaiting(from, scanEffort, func(key []byte, t entry.Timer) {
+		if int(t.ID) < len(r.Timers) && (t.Failed || !r.WillRetry(t.ID, t.After)) {
+			stuck = append(stuck, status.StuckTimer{Key: string(key), Timer: r.Timers[t.ID].Name, Due: time.Unix(0, t.Due).UTC(), Version: t.After, Failed: t.Failed})
+		}
+	})
+	return stuck, next
+}
+
+// MayWake reports whether the leader should order a wake for a stored entry, if one of its timers is due.
+// It should not if the entry awaits a pass that is paused, or is known to be stuck until a repair.
+func (m *Machine) MayWake(stored table.Record) bool {
+	if m.catalog.HoldsEntry(stored) {
+		return false
+	}
+	g := m.catalog.Migration
+	return !m.catalog.AwaitsPass(stored.Layout) || !g.Paused && !m.table.Passed(stored.Key, []byte(g.Cursor))
 }

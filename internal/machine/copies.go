@@ -1,15 +1,14 @@
 package machine
 
 import (
-	"errors"
 	"fmt"
 	"math"
-	"slices"
 
-	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
-	"example.com/rulebook/internal/schema"
 )
 
 // A Settler runs steps and calls on copies of entries, with the machine's own code, and changes no state.
@@ -22,9 +21,9 @@ type Settler struct {
 }
 
 // NewSettler returns a settler for the entries of a catalog. It loads a module only when it needs it.
-func NewSettler(c *Catalog, l Loader) *Settler {
+func NewSettler(c *lifecycle.Catalog, l lifecycle.Loader) *Settler {
 	m := &Machine{options: Options{Loader: l, OnFailure: func(uint64, string, string, []byte) {}}}
-	return &Settler{worker: worker{m: m, upgrades: c.upgrades, settler: settler{machine: m}}}
+	return &Settler{worker: worker{m: m, catalog: c, settler: settler{machine: m}}}
 }
 
 // Close closes its instances.
@@ -60,15 +59,15 @@ type Settled struct {
 // Settle takes a copy of a stored entry through the running pass, and the timers that are due by a logged time.
 // It does not look past a schedule that holds calls. An error is the host's trouble, or says that the entry is damaged.
 func (s *Settler) Settle(stored table.Record, time int64) (Settled, error) {
-	w, u := &s.worker, s.worker.upgrades
-	if behind := entry.Stamp(u.registry.Stamp - stored.Layout); behind > uint32(flag(u.migration != nil)) {
-		return Settled{}, fmt.Errorf("record %q has the stamp %d, and the others have %d", stored.Key, entry.Stamp(stored.Layout), u.registry.Stamp)
+	w, c := &s.worker, s.worker.catalog
+	if behind := entry.Stamp(c.Stamp - stored.Layout); behind > uint32(codec.Flag(c.Migration != nil)) {
+		return Settled{}, fmt.Errorf("record %q has the stamp %d, and the others have %d", stored.Key, entry.Stamp(stored.Layout), c.Stamp)
 	}
-	if u.catalog.Holds(time) {
-		time = u.schedule.At - 1
+	if c.Holds(time) {
+		time = c.Schedule.At - 1
 	}
-	w.begin(u)
-	done, err := w.settle(&s.entry, &stored, u.now(time))
+	w.begin(c)
+	done, err := w.settle(&s.entry, &stored, c.Now(time))
 	if err != nil {
 		return Settled{}, err
 	}
@@ -100,7 +99,7 @@ type Change struct {
 
 // Call runs a method of the active version at a logged time, on the stored entries that get returns. No quota bounds it.
 func (s *Settler) Call(method string, by, args []byte, time int64, get func(key []byte) (table.Record, bool)) (Called, error) {
-	w, o := &s.worker, order{envelope: envelope{Kind: Call, by: by, method: []byte(method), args: args}, time: time}
+	w, o := &s.worker, order{Envelope: command.Envelope{Kind: command.KindCall, By: by, Method: []byte(method), Args: args}, time: time}
 	var e execution
 	s.copies = copies{get, &w.tx, s.copies.changes[:0]}
 	w.tx.reset(w, &s.copies, &o, &e)
@@ -108,7 +107,7 @@ func (s *Settler) Call(method string, by, args []byte, time int64, get func(key 
 		return Called{}, err
 	}
 	w.tx.end(false)
-	receipt := Receipt{Version: w.upgrades.active().Number, Time: time, Outcome: e.outcome, Reason: e.reason, Detail: e.detail, Retryable: e.retryable, Reply: e.reply}
+	receipt := Receipt{Version: w.catalog.Active().Number, Time: time, Outcome: e.outcome, Reason: e.reason, Detail: e.detail, Retryable: e.retryable, Reply: e.reply}
 	return Called{receipt, s.copies.changes, w.tx.stored, e.fuel, exportFailures(e.failures)}, nil
 }
 
@@ -134,33 +133,4 @@ func (c *copies) Delete(number int) { c.add(number, nil, 0, false) }
 func (c *copies) add(number int, value []byte, layout uint32, exists bool) {
 	r := &c.tx.touched[number]
 	c.changes = append(c.changes, Change{table.Record{Key: r.key, Value: value, Layout: layout}, exists, r.written && c.tx.outcome == OK})
-}
-
-// Suppose returns the catalog that would follow a command at a logged time, for a Settler to try its steps.
-// The command is a Job, or an Activate that has been judged already, with its module and that module's description.
-// The error says why a job would be refused.
-//
-// If the command begins a pass, the running one is taken to have ended: settle entries under c first, and leave out the stuck ones.
-func (c *Catalog) Suppose(command Command, module []byte, d *schema.Description, time int64) (*Catalog, error) {
-	u := *c.upgrades
-	u.schedule = nil
-	if command.Kind == Job || len(c.Converts(d)) > 0 {
-		u.migration = nil
-	}
-	m := &Machine{head: head{time: time}, table: table.New(0, 0)}
-	defer m.table.Close()
-	m.table.Put(table.Record{Key: []byte("any")}) // or a pass would end as it began
-	if command.Kind == Job {
-		m.publish(u)
-		m.startJob(&command)
-	} else {
-		command.Module, command.Replaces, command.Probation = protocol.HashOf(module), c.Active().Number, protocol.Terms{}
-		u.staged = slices.Insert(slices.Clone(u.staged), 0, staged{Staged: Staged{Module: command.Module, Size: uint32(len(module)), Complete: true}, code: newCode(module)})
-		m.publish(u)
-		m.addVersion(&command, d, protocol.ByUpgrade, 0)
-	}
-	if m.receipt.Outcome != OK {
-		return nil, errors.New(m.receipt.Detail)
-	}
-	return m.Catalog(), nil
 }

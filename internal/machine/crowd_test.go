@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -28,7 +29,7 @@ func TestAFullCrowdRefusesOnlyItsNewKeys(t *testing.T) {
 	for round := range rounds {
 		var batch [][]byte
 		for range calls {
-			n, c, want := random.IntN(keys), Command{Kind: Call, Method: "add"}, ""
+			n, c, want := random.IntN(keys), command.Call{Method: "add"}, ""
 			switch {
 			case random.IntN(10) == 0:
 				c.Method = "remove"
@@ -39,7 +40,7 @@ func TestAFullCrowdRefusesOnlyItsNewKeys(t *testing.T) {
 				want, refusals = protocol.KeyCollides, refusals+1
 			}
 			c.Args = append(binary.AppendUvarint([]byte{1<<3 | 2}, table.MaxKey), collidingKey(n)...)
-			batch = append(batch, c.Append(nil))
+			batch = append(batch, command.Encode(c))
 			var got string
 			if err := alone.Apply(0, batch[len(batch)-1:], func(_ int, r *Receipt) { got = r.Reason }); err != nil || got != want {
 				t.Fatalf("with %d keys, %s got %q, %v; want %q", len(stored), c.Method, got, err, want)
@@ -62,7 +63,7 @@ func TestAFullCrowdRefusesOnlyItsNewKeys(t *testing.T) {
 	}
 	apply(t, alone, call(t, alone, "add", `{"key": "another"}`))
 	upgrade(t, alone, variant(t, "tenths"))
-	if apply(t, alone, Command{Kind: Sweep}); alone.Catalog().Migration != nil {
+	if apply(t, alone, command.Command{Body: command.Sweep{}}); alone.Catalog().Migration != nil {
 		t.Errorf("the sweep left %+v", alone.Catalog().Migration)
 	}
 }

@@ -1,7 +1,9 @@
 package machine
 
 import (
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // A standpoint tells a decision all that depends on the commands before it in its block.
@@ -23,12 +25,12 @@ type standpoint interface {
 // decide makes up a parsed draft. It changes no state, unless the command is of a kind that is not drafted.
 // Such a one is decided only in its turn. An error is the host's trouble.
 func (w *worker) decide(d *draft, s standpoint) (err error) {
-	u := w.upgrades
+	c := w.catalog
 	d.decision, d.recalled = decision{}, nil
-	d.receipt = Receipt{Index: d.index, Version: u.active().Number, Time: d.time}
+	d.receipt = Receipt{Index: d.index, Version: c.Active().Number, Time: d.time}
 	switch {
-	case u.refuseRevoked(d) || u.refuseRelayed(d) || u.refuseUnlisted(d):
-	case d.ID == ID{}:
+	case d.refuseSender(&c.Settings):
+	case d.ID == command.ID{}:
 		err = w.carryOut(d, s)
 	case d.Sequence > 0:
 		err = w.carryOutInSequence(d, s)
@@ -42,14 +44,13 @@ func (w *worker) decide(d *draft, s standpoint) (err error) {
 // carryOut answers a command that is to run.
 func (w *worker) carryOut(d *draft, s standpoint) error {
 	switch {
-	case d.Kind == Ping:
+	case d.Kind == command.KindPing:
 		return nil
-	case !d.Kind.drafted():
+	case !d.Kind.Drafted():
 		return w.m.administer(d)
-	case w.upgrades.catalog.Holds(d.time):
-		d.receipt.refuseHeld()
-		return nil
-	case d.Kind == Wake && w.upgrades.refuseWake(&d.receipt):
+	case w.catalog.Holds(d.time):
+		return d.receipt.answer(lifecycle.ErrHeld)
+	case d.Kind == command.KindWake && refuseWake(w.catalog, &d.receipt):
 		return nil
 	}
 	if err := s.call(d); err != nil {
@@ -59,77 +60,4 @@ func (w *worker) carryOut(d *draft, s standpoint) error {
 	r.Outcome, r.Reason, r.Detail, r.Retryable, r.Reply = d.outcome, d.reason, d.detail, d.retryable, d.reply
 	d.called, d.logs = true, len(d.log) > 0
 	return nil
-}
-
-// administer carries out a command that is not a call, a wake or a ping. Those change the machine directly, and answer in m.receipt.
-func (m *Machine) administer(d *draft) (err error) {
-	m.receipt = d.receipt
-	before := m.upgrades
-	if m.noteLateSchedule(); m.levelAllows(&m.block.other) {
-		err = m.obey(&m.block.other, d)
-	}
-	if err == nil && m.shadow.of != 0 && before.migration == nil && m.upgrades.migration != nil {
-		err = m.shadowThroughPass()
-	}
-	if err != nil {
-		m.upgrades = before
-	}
-	d.receipt = m.receipt
-	m.workers[0].upgrades = m.upgrades // its receipt is kept at the level that it leaves
-	return err
-}
-
-func (m *Machine) obey(c *Command, d *draft) (err error) {
-	switch c.Kind {
-	case Stage:
-		m.stage(c)
-	case Ready:
-		m.vote(c)
-	case Activate:
-		err = m.activate(c)
-	case Rollback:
-		err = m.rollBack(c)
-	case Cancel:
-		m.cancel()
-	case Pause, Resume:
-		m.steerSweep(c.Kind == Pause)
-	case Revoke:
-		m.revoke(c)
-	case Trust, Distrust:
-		m.setTrust(c.Name, c.Kind == Trust)
-	case SetRelays:
-		m.setRelays(c.Relays)
-	case SetQuotas:
-		m.setQuotas(c.Quotas)
-	case RaiseLevel:
-		err = m.raiseLevel(int(c.Level))
-	case SetVoters:
-		m.setVoters(c.Voters)
-	case SetCeiling:
-		m.setCeiling(c.Ceiling)
-	case SetPatience:
-		m.setPatience(c.Patience)
-	case NoteOutlet:
-		m.noteOutlet(c)
-	case Sweep:
-		d.log, err = m.measuredSweep(c.Records)
-		d.logs = len(d.log) > 0
-	case Job:
-		m.startJob(c)
-	case DropTable:
-		m.dropTable(c.Name)
-	case PauseTimers, ResumeTimers:
-		m.pauseTimers(c.Kind == PauseTimers)
-	}
-	return err
-}
-
-// refuse makes that receipt a refusal.
-func (m *Machine) refuse(reason, format string, args ...any) {
-	m.receipt.refuse(reason, format, args...)
-}
-
-// refuseForNow makes it a refusal that is worth retrying.
-func (m *Machine) refuseForNow(reason, format string, args ...any) {
-	m.receipt.refuseForNow(reason, format, args...)
 }

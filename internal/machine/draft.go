@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"unsafe"
 
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/machine/pages"
 	"example.com/rulebook/internal/machine/table"
@@ -31,7 +33,7 @@ type draft struct {
 
 // An order is a parsed command, with its place in the history.
 type order struct {
-	envelope
+	command.Envelope
 	index uint64
 	time  int64
 }
@@ -72,7 +74,7 @@ func (w *worker) link(d *draft) {
 	b = binary.LittleEndian.AppendUint64(b, uint64(r.KeptUntil))
 	b = binary.LittleEndian.AppendUint32(b, r.Version)
 	b = binary.LittleEndian.AppendUint32(b, uint32(len(r.Reason)))
-	b = append(b, byte(r.Outcome), flag(r.Retryable))
+	b = append(b, byte(r.Outcome), codec.Flag(r.Retryable))
 	if d.logs {
 		b = table.Hash(d.log, w.seed).Append(b)
 	}

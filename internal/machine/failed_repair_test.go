@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 )
 
@@ -37,7 +38,7 @@ func TestWorkAheadEndsWithAFailedRepair(t *testing.T) {
 		}
 		a := &author{Rand: rand.New(rand.NewPCG(1, 1)), t: t, m: m}
 		a.upgrade("tenths", false)
-		a.activate("fixed", Command{Repair: true, Probation: protocol.Terms{Window: 1000}})
+		a.activate("fixed", command.Activate{Repair: true, Probation: protocol.Terms{Window: 1000}})
 		var batch [][]byte
 		for i := range records {
 			method := "add"
@@ -47,7 +48,7 @@ func TestWorkAheadEndsWithAFailedRepair(t *testing.T) {
 			c := call(t, m, method, `{"key": "k%d", "amount": 1}`, i)
 			batch = append(batch, c.Append(nil))
 		}
-		batch = append(batch, (&Command{Kind: Sweep}).Append(nil))
+		batch = append(batch, command.Encode(command.Sweep{}))
 		before := m.Index()
 		for range 2 {
 			if m.Rewind(before); m.Catalog().RepairNeeded {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -68,6 +68,6 @@ func FuzzCommandsOnEntries(f *testing.F) {
 
 // mayHalt reports whether a command is malformed, or asks for a level that this binary lacks.
 func mayHalt(encoded []byte) bool {
-	var c Command
-	return c.Parse(encoded) != nil || c.Kind == RaiseLevel && c.Level > release.Highest
+	var c command.Command
+	return c.Parse(encoded) != nil || raisesTooHigh(c)
 }

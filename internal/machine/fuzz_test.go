@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/proof/fuzzing"
 	"example.com/rulebook/internal/release"
@@ -35,7 +37,8 @@ func FuzzCommand(f *testing.F) {
 	for _, c := range everyKind {
 		f.Add(c.Append(nil))
 	}
-	f.Add(binary.AppendUvarint((&Command{Kind: Ping, ID: ID{1}, Life: second}).Append(nil)[:1+len(ID{})+deadlineBytes], hasGrace))
+	const deadlineBytes, hasGrace = 6, 1 << 31
+	f.Add(binary.AppendUvarint((&command.Command{ID: command.ID{1}, Life: second, Body: command.Ping{}}).Append(nil)[:1+len(command.ID{})+deadlineBytes], hasGrace))
 	options := Options{Loader: loadAny(f, "whole")}
 	try := func(t *testing.T, encoded []byte, level int) {
 		m, err := New(Genesis{Voters: 7, Level: level, Time: 1_800_000_000e9, Module: []byte("one")}, options)
@@ -43,11 +46,11 @@ func FuzzCommand(f *testing.F) {
 			t.Fatal(err)
 		}
 		defer m.Close()
-		var c, again Command
+		var c, again command.Command
 		invalid := c.Parse(encoded)
 		refused := false
 		halt := m.Apply(0, [][]byte{encoded}, func(_ int, r *Receipt) { refused = r.Outcome == Refused || r.Outcome == Expired })
-		lacked := c.Kind == RaiseLevel && c.Level > release.Highest && !refused
+		lacked := raisesTooHigh(c) && !refused
 		if (halt == nil) != (invalid == nil && !lacked) {
 			t.Fatalf("Parse = %v, but Apply = %v", invalid, halt)
 		}
@@ -73,11 +76,11 @@ func smallSnapshot(t testing.TB, level uint32) ([]byte, Options) {
 	stuck := call(t, m, "set", `{"key": "p", "note": "panic"}`)
 	stuck.ID[0] = 1
 	apply(t, m, stuck, call(t, m, "spread", `{"key": "k", "amount": 5}`))
-	apply(t, m, Command{Kind: RaiseLevel, Level: level}, Command{Kind: SetRelays, Relays: []string{"*"}})
-	apply(t, m, Command{Kind: Ping, ID: ID{2}, Life: second, Grace: level >= release.Mended})
+	apply(t, m, command.Command{Body: command.RaiseLevel{Level: level}}, command.Command{Body: command.SetRelays{Relays: []string{"*"}}})
+	apply(t, m, command.Command{ID: command.ID{2}, Life: second, Grace: level >= release.Mended, Body: command.Ping{}})
 	l = loadAny(t, "tenths")
 	upgrade(t, m, []byte("two"))
-	apply(t, m, Command{Kind: Sweep, Records: 4}, chunksOf([]byte("three"))[0], chunksOf(make([]byte, protocol.ChunkSize+1))[1])
+	apply(t, m, command.Command{Body: command.Sweep{Records: 4}}, chunksOf([]byte("three"))[0], chunksOf(make([]byte, protocol.ChunkSize+1))[1])
 	return save(t, m.Snapshot()), Options{Loader: l}
 }
 
@@ -129,12 +132,12 @@ func addSnapshots(f *testing.F) Options {
 	first, _ := smallSnapshot(f, release.First)
 	highest, options := smallSnapshot(f, release.Highest)
 	for _, saved := range [][]byte{first, highest, stepsSnapshot(f)} {
-		d := decoder{rest: saved[bytes.IndexByte(saved, '\n')+1:]}
-		for d.bytes() != nil {
+		d := codec.Decoder{Rest: saved[bytes.IndexByte(saved, '\n')+1:]}
+		for d.Bytes() != nil {
 		}
-		blobs := saved[:len(saved)-len(d.rest)]
-		header := d.bytes()
-		f.Add(blobs, header[:len(header)-table.SumBytes], d.rest)
+		blobs := saved[:len(saved)-len(d.Rest)]
+		header := d.Bytes()
+		f.Add(blobs, header[:len(header)-table.SumBytes], d.Rest)
 	}
 	return options
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
@@ -168,14 +169,14 @@ func plotGenesis(t testing.TB) Genesis {
 
 // run applies some lines of a script as one batch, and returns the last one's answer.
 func (s *showing) run(lines ...words) (answer string) {
-	var commands []Command
+	var commands []command.Command
 	for _, w := range lines {
 		commands = append(commands, commandsFor(s.t, s.m, w)...)
 	}
 	batch := Batch{Time: s.now, Commands: encodeAll(commands)}
 	s.batches = append(s.batches, batch)
 	err := s.m.Apply(batch.Time, batch.Commands, func(i int, r *Receipt) {
-		answer = answerText(s.m, commands[i].Method, r)
+		answer = answerText(s.m, methodOf(commands[i]), r)
 		s.hear(logLines(s.m.Catalog(), r.Version, s.m.Log()))
 	})
 	if err != nil {
@@ -279,7 +280,7 @@ func (s *showing) foresee(w words) func() {
 	var called Called
 	var err error
 	if w[0] == "pay" {
-		called, err = settler.Call(w[0], nil, commandsFor(s.t, s.m, w)[0].Args, s.now, s.peek)
+		called, err = settler.Call(w[0], nil, argsOf(commandsFor(s.t, s.m, w)[0]), s.now, s.peek)
 	} else {
 		var settled Settled
 		settled, err = settler.Settle(stored, s.now)

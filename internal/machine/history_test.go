@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 )
 
 // moment is one command of a history, and what came of it.
@@ -30,11 +32,11 @@ type author struct {
 	keys    int // how many it uses; 0 means 100
 	now     int64
 	history []moment // by index; the first is genesis
-	calls   []Command
+	calls   []command.Command
 }
 
 func genesis(t testing.TB, seed uint64) Genesis {
-	return Genesis{Seed: seed, Voters: 1, Module: variant(t, "whole"), Limits: Limits{
+	return Genesis{Seed: seed, Voters: 1, Module: variant(t, "whole"), Limits: settings.Limits{
 		DigestEvery: 50, RecordBytes: 450, StateBytes: 45_000, ReceiptBytes: 2500, LongReceiptBytes: 500, SweepFuel: 200_000,
 	}}
 }
@@ -49,12 +51,13 @@ func start(t testing.TB, g Genesis, o Options) *Machine {
 	return m
 }
 
-func (a *author) apply(c Command) {
+func (a *author) apply(c command.Command) {
 	if a.IntN(8) == 0 {
 		a.now += []int64{1e6, 1e9, 1e9, 3e9, 3e9, 20e9, 3600e9}[a.IntN(7)]
 	}
-	if c.At != 0 { // The time may have jumped during staging, and a schedule for the past is refused.
-		c.At = max(c.At, a.now+1)
+	if activate, _ := c.Body.(command.Activate); activate.At != 0 { // The time may have jumped during staging, and a schedule for the past is refused.
+		activate.At = max(activate.At, a.now+1)
+		c.Body = activate
 	}
 	a.applyEncoded(c.Append(nil))
 }
@@ -92,7 +95,7 @@ func (a *author) call() {
 	if call.method == "crash" && a.IntN(8) > 0 { // a panic is slow in the interpreter
 		call = calls[0]
 	}
-	c := Command{Kind: Call, Method: call.method, Args: arguments(a.t, a.m, call.method, call.args)}
+	c := command.Command{Body: command.Call{Method: call.method, Args: arguments(a.t, a.m, call.method, call.args)}}
 	if a.IntN(4) > 0 {
 		copy(c.ID[:], strconv.Itoa(a.IntN(1000)))
 		c.Deadline = a.now + []int64{0, 5e9, 60e9, 60e9, 7200e9}[a.IntN(5)]
@@ -115,28 +118,30 @@ func arguments(t testing.TB, m *Machine, method, json string) []byte {
 func (a *author) busy(n int) {
 	for range n {
 		if a.call(); a.IntN(5) == 0 {
-			a.apply(Command{Kind: Sweep, Records: uint32(1 + a.IntN(20))})
+			a.apply(command.Command{Body: command.Sweep{Records: uint32(1 + a.IntN(20))}})
 		}
 	}
 }
 
 func (a *author) sweepToTheEnd() {
 	for g := a.m.Catalog().Migration; g != nil && !g.Swept(); g = a.m.Catalog().Migration {
-		a.apply(Command{Kind: Sweep, Records: 60})
+		a.apply(command.Command{Body: command.Sweep{Records: 60}})
 		a.busy(2)
 	}
 }
 
-func (a *author) upgrade(name string, repair bool) { a.activate(name, Command{Repair: repair}) }
+func (a *author) upgrade(name string, repair bool) {
+	a.activate(name, command.Activate{Repair: repair})
+}
 
-func (a *author) activate(name string, c Command) {
+func (a *author) activate(name string, c command.Activate) {
 	chunks := chunksOf(variant(a.t, name))
 	for _, i := range a.Perm(len(chunks)) {
 		a.apply(chunks[i])
 	}
-	a.apply(Command{Kind: Ready, Module: chunks[0].Module, Voter: 1})
-	c.Kind, c.Module, c.Replaces = Activate, chunks[0].Module, a.m.Catalog().Active().Number
-	a.apply(c)
+	a.apply(command.Command{Body: command.Ready{Module: moduleOf(chunks), Voter: 1}})
+	c.Module, c.Replaces = moduleOf(chunks), a.m.Catalog().Active().Number
+	a.apply(command.Command{Body: c})
 }
 
 // compose returns a history that passes through two migrations, a price change and a repair.
@@ -242,8 +247,8 @@ func replayAstray(t *testing.T, history []moment, seed uint64) {
 
 // convertAhead prepares all that lies ahead of the sweep, which idle workers may or may not find the time for.
 func convertAhead(m *Machine) {
-	if g := m.upgrades.migration; g != nil {
-		m.running.sweep.Lend([]byte(g.cursor), 128)
+	if g := m.catalog.Migration; g != nil {
+		m.running.sweep.Lend([]byte(g.Cursor), 128)
 		for m.running.sweep.Prepare(m.workers[0].conversion, math.MaxInt64, func() bool { return false }) {
 		}
 	}
@@ -304,7 +309,7 @@ func TestTraceNamesTheKeysWritten(t *testing.T) {
 	m := start(t, genesis(t, 1), Options{TraceSteps: 2})
 	defer m.Close()
 	for _, args := range []string{`{"from": "a", "to": "b"}`, `{"from": "c", "to": "d"}`, `{"from": "e", "to": "f", "amount": 1}`} {
-		c := Command{Kind: Call, Method: "move", Args: arguments(t, m, "move", args)}
+		c := command.Command{Body: command.Call{Method: "move", Args: arguments(t, m, "move", args)}}
 		if err := m.Apply(0, [][]byte{c.Append(nil)}, nil); err != nil {
 			t.Fatal(err)
 		}

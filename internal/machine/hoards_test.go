@@ -5,6 +5,9 @@ import (
 	"math"
 	"strings"
 	"testing"
+
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 )
 
 func TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked(t *testing.T) {
@@ -35,12 +38,12 @@ func TestOneCallersReceiptsShutOutNoOtherOnceItIsRevoked(t *testing.T) {
 
 func TestAHoardGivesWayOnlyFromLevel5AndWithinTheCeiling(t *testing.T) {
 	const quota = 32 << 10
-	m := start(t, Genesis{Voters: 1, Level: 4, Module: variant(t, "whole"), Limits: Limits{LongReceiptBytes: quota}}, Options{})
+	m := start(t, Genesis{Voters: 1, Level: 4, Module: variant(t, "whole"), Limits: settings.Limits{LongReceiptBytes: quota}}, Options{})
 	defer m.Close()
 	add := call(t, m, "add", `{"key": "a", "amount": 1}`)
 	add.Life = 3600e9
 	hoard(t, m, "mallory", add)
-	apply(t, m, Command{Kind: Revoke, Name: "mallory", By: "operator"})
+	apply(t, m, command.Command{By: "operator", Body: command.Revoke{Name: "mallory"}})
 	fillsTo := func(by string, want uint64) {
 		t.Helper()
 		hoard(t, m, by, add)
@@ -48,18 +51,18 @@ func TestAHoardGivesWayOnlyFromLevel5AndWithinTheCeiling(t *testing.T) {
 			t.Errorf("the receipts take %d bytes, want about %d", got, want)
 		}
 	}
-	fillsTo("first", quota+quota/Overdraft)
-	apply(t, m, Command{Kind: RaiseLevel, Level: 5})
-	apply(t, m, Command{Kind: SetCeiling, Ceiling: Ceiling{Quotas: Quotas{LongReceipts: quota * 3 / 2}}})
+	fillsTo("first", quota+quota/settings.Overdraft)
+	apply(t, m, command.Command{Body: command.RaiseLevel{Level: 5}})
+	apply(t, m, command.Command{Body: command.SetCeiling{Ceiling: settings.Ceiling{Quotas: settings.Quotas{LongReceipts: quota * 3 / 2}}}})
 	fillsTo("second", quota*3/2)
-	apply(t, m, Command{Kind: SetCeiling})
+	apply(t, m, command.Command{Body: command.SetCeiling{}})
 	fillsTo("third", 2*quota)
 }
 
 func TestOneCallerLeavesTheOthersHalfOfTheLongLivedReceipts(t *testing.T) {
 	const quota = 128 << 10
 	for _, sequence := range []uint64{0, 1} {
-		m := start(t, Genesis{Voters: 1, Level: 5, Module: variant(t, "whole"), Limits: Limits{LongReceiptBytes: quota}}, Options{})
+		m := start(t, Genesis{Voters: 1, Level: 5, Module: variant(t, "whole"), Limits: settings.Limits{LongReceiptBytes: quota}}, Options{})
 		defer m.Close()
 		add := call(t, m, "add", `{"key": "a", "amount": 1}`)
 		if add.Sequence = sequence; sequence == 0 {
@@ -86,12 +89,12 @@ func TestOneCallerLeavesTheOthersHalfOfTheLongLivedReceipts(t *testing.T) {
 func TestAFloodLeavesRoomForAnotherCallersReceipts(t *testing.T) {
 	const quota, life, each = 256 << 10, 300, 6
 	for _, c := range []struct{ shopFrom, floodFrom int64 }{{0, life + 10}, {10, 0}} {
-		m := start(t, Genesis{Voters: 1, Level: 5, Module: variant(t, "whole"), Limits: Limits{ReceiptBytes: quota}}, Options{})
+		m := start(t, Genesis{Voters: 1, Level: 5, Module: variant(t, "whole"), Limits: settings.Limits{ReceiptBytes: quota}}, Options{})
 		defer m.Close()
 		add := call(t, m, "add", `{"key": "a", "amount": 1}`)
 		add.Life = life * second
 		for now := range int64(3 * life) {
-			if err := m.Apply(m.Time()+second, [][]byte{(&Command{Kind: Ping}).Append(nil)}, nil); err != nil {
+			if err := m.Apply(m.Time()+second, [][]byte{command.Encode(command.Ping{})}, nil); err != nil {
 				t.Fatal(err)
 			}
 			if now >= c.floodFrom {
@@ -101,7 +104,7 @@ func TestAFloodLeavesRoomForAnotherCallersReceipts(t *testing.T) {
 				t.Fatalf("%+v: the shop was refused after %d s", c, now)
 			}
 		}
-		if share := m.receipts.ShortShare(m.privateIDOf(&Command{By: "shop"})); share < quota/3 {
+		if share := m.receipts.ShortShare(m.privateIDOf(&command.Command{By: "shop"})); share < quota/3 {
 			t.Errorf("the shop holds only %d bytes", share)
 		}
 	}
@@ -113,9 +116,9 @@ func TestReceiptsBorrowOnlyFromLevel5AndWhatTheRecordsLeave(t *testing.T) {
 		level                  int
 		records, ceiling, want int64
 	}{{4, quota, 0, quota * 10 / 9}, {5, quota, 0, quota * 3 / 2}, {5, quota / 4, 0, quota * 5 / 4}, {5, quota, quota * 4 / 3, quota * 4 / 3}} {
-		m := start(t, Genesis{Voters: 1, Level: c.level, Module: variant(t, "whole"), Limits: Limits{StateBytes: c.records, ReceiptBytes: quota}}, Options{})
+		m := start(t, Genesis{Voters: 1, Level: c.level, Module: variant(t, "whole"), Limits: settings.Limits{StateBytes: c.records, ReceiptBytes: quota}}, Options{})
 		defer m.Close()
-		apply(t, m, Command{Kind: SetCeiling, Ceiling: Ceiling{Quotas: Quotas{Receipts: c.ceiling}}})
+		apply(t, m, command.Command{Body: command.SetCeiling{Ceiling: settings.Ceiling{Quotas: settings.Quotas{Receipts: c.ceiling}}}})
 		add := call(t, m, "add", `{"key": "a", "amount": 1}`)
 		hoard(t, m, "mallory", add)
 		hoard(t, m, "shop", add)
@@ -129,13 +132,13 @@ func TestReplacingAKeyCostsItsSuccessorNoRoom(t *testing.T) {
 	const quota = 128 << 10
 	// room returns how many long-lived receipts shop+2 gets, once another caller has taken all that it may.
 	room := func(level int, revoked ...string) int {
-		m := start(t, Genesis{Voters: 1, Level: level, Module: variant(t, "whole"), Limits: Limits{LongReceiptBytes: quota}}, Options{})
+		m := start(t, Genesis{Voters: 1, Level: level, Module: variant(t, "whole"), Limits: settings.Limits{LongReceiptBytes: quota}}, Options{})
 		defer m.Close()
 		add := call(t, m, "add", `{"key": "a", "amount": 1}`)
 		add.Life = 3600e9
 		hoard(t, m, "bulk", add)
 		for _, name := range revoked {
-			apply(t, m, Command{Kind: Revoke, Name: name, By: "operator"})
+			apply(t, m, command.Command{By: "operator", Body: command.Revoke{Name: name}})
 		}
 		return hoard(t, m, "shop+2", add)
 	}

@@ -5,20 +5,22 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 )
 
 // hoard sends a command in a name under new ids until it is refused for want of room, and returns how often it ran.
-func hoard(t *testing.T, m *Machine, by string, c Command) (ran int) {
+func hoard(t *testing.T, m *Machine, by string, c command.Command) (ran int) {
 	t.Helper()
 	return fill(t, m, by, c, math.MaxInt)
 }
 
 // fill is hoard, for at most so many calls.
-func fill(t *testing.T, m *Machine, by string, c Command, most int) (ran int) {
+func fill(t *testing.T, m *Machine, by string, c command.Command, most int) (ran int) {
 	t.Helper()
 	for c.By, c.Deadline = by, m.Time()+second; ran < most; ran++ {
-		c.ID = ID{1, byte(m.Index()), byte(m.Index() >> 8)}
+		c.ID = command.ID{1, byte(m.Index()), byte(m.Index() >> 8)}
 		if r := receiptOf(t, m, c); r.Reason == protocol.ReceiptsFull {
 			return ran
 		} else if r.Outcome != OK {
@@ -30,14 +32,14 @@ func fill(t *testing.T, m *Machine, by string, c Command, most int) (ran int) {
 
 func TestOneCallerCannotFillTheReceiptsOfAll(t *testing.T) {
 	const quota = 8 << 10
-	m := start(t, Genesis{Voters: 1, Level: release.Mended - 1, Module: variant(t, "whole"), Limits: Limits{ReceiptBytes: quota}}, Options{})
+	m := start(t, Genesis{Voters: 1, Level: release.Mended - 1, Module: variant(t, "whole"), Limits: settings.Limits{ReceiptBytes: quota}}, Options{})
 	defer m.Close()
 	add := call(t, m, "add", `{"key": "a", "amount": 1}`)
 	hogged := hoard(t, m, "mallory", add)
 	if ran := hoard(t, m, "shop", add); ran != 0 {
 		t.Errorf("at level 2 the other caller ran %d calls, and must be refused as it always was", ran)
 	}
-	apply(t, m, Command{Kind: RaiseLevel, Level: release.Mended})
+	apply(t, m, command.Command{Body: command.RaiseLevel{Level: release.Mended}})
 	loaded := restore(t, save(t, m.Snapshot()), m.options)
 	defer loaded.Close()
 	for _, m := range []*Machine{m, loaded} {
@@ -47,7 +49,7 @@ func TestOneCallerCannotFillTheReceiptsOfAll(t *testing.T) {
 		if ran := hoard(t, m, "shop", add); ran < hogged/12 {
 			t.Errorf("the other caller ran %d calls, after the first had run %d", ran, hogged)
 		}
-		if used := m.Usage().ReceiptBytes; used > quota+quota/Overdraft {
+		if used := m.Usage().ReceiptBytes; used > quota+quota/settings.Overdraft {
 			t.Errorf("the receipts take %d bytes", used)
 		}
 	}
@@ -58,17 +60,17 @@ func TestOneCallerCannotFillTheReceiptsOfAll(t *testing.T) {
 
 func TestARevokedNamesSequencesGiveBackTheirRoom(t *testing.T) {
 	const sequences = 32
-	m := start(t, Genesis{Voters: 1, Level: release.Mended - 1, Module: variant(t, "whole"), Limits: Limits{LongReceiptBytes: sequences << 12}}, Options{})
+	m := start(t, Genesis{Voters: 1, Level: release.Mended - 1, Module: variant(t, "whole"), Limits: settings.Limits{LongReceiptBytes: sequences << 12}}, Options{})
 	defer m.Close()
 	first := call(t, m, "add", `{"key": "a", "amount": 1}`)
 	first.Sequence = 1
 	hoard(t, m, "mallory", first)
-	apply(t, m, Command{Kind: Revoke, Name: "mallory", By: "operator"})
+	apply(t, m, command.Command{By: "operator", Body: command.Revoke{Name: "mallory"}})
 	ran := hoard(t, m, "shop", first)
-	if ran != sequences/Overdraft {
+	if ran != sequences/settings.Overdraft {
 		t.Errorf("at level 2 another caller began %d sequences, and must have only the overdraft as it always had", ran)
 	}
-	apply(t, m, Command{Kind: RaiseLevel, Level: release.Mended})
+	apply(t, m, command.Command{Body: command.RaiseLevel{Level: release.Mended}})
 	if used, want := m.Usage().LongReceiptBytes, uint64(sequences<<8+ran<<12); used != want {
 		t.Errorf("%d bytes count against the quota, want %d", used, want)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -31,9 +32,9 @@ type host struct {
 		// open returns the entry under a key, which may be empty.
 		open(key []byte, how use) (*working, error)
 	}
-	upgrades   *upgrades
+	catalog    *lifecycle.Catalog
 	place      uint32 // the version under which the call or the step has its place
-	binding    *binding
+	binding    *lifecycle.Binding
 	converting []uint8 // the tables that a conversion may not use
 	held       *[]byte
 	events     entry.Events
@@ -41,7 +42,7 @@ type host struct {
 
 // bind begins a call or a step under a version.
 func (h *host) bind(version uint32) {
-	h.place, h.binding = version, h.upgrades.registry.bindings[version-1]
+	h.place, h.binding = version, h.catalog.Binding(version)
 	h.converting, h.events = nil, h.events[:0]
 }
 
@@ -53,9 +54,9 @@ func (h *host) hold(b []byte) []byte {
 
 // openFor opens an entry in order to use one of its tables, and returns that table's id too.
 func (h *host) openFor(key []byte, table int, kind useKind) (*working, uint8, error) {
-	id := h.binding.tables[table]
+	id := h.binding.Tables[table]
 	if slices.Contains(h.converting, id) {
-		detail := "a conversion may not use table " + h.upgrades.registry.Tables[id].Name + ", which the same version converts"
+		detail := "a conversion may not use table " + h.catalog.Tables[id].Name + ", which the same version converts"
 		return nil, id, &sandbox.Failure{Code: sandbox.NotAllowed, Detail: detail}
 	}
 	e, err := h.entries.open(key, use{kind, id})
@@ -89,7 +90,7 @@ func (h *host) put(e *working, table int, value []byte) {
 	if table == entry.Records && e.Plain() {
 		e.Rows[0].Value = h.hold(value)
 	} else {
-		id := h.binding.tables[table]
+		id := h.binding.Tables[table]
 		if _, found := e.Row(id); !found {
 			h.deleteKept(e, id) // which level 4 leaves behind a list
 		}
@@ -105,7 +106,7 @@ func (h *host) DeleteRow(key []byte, table int) error {
 		return err
 	}
 	if _, found := e.Row(id); found {
-		r := h.upgrades.registry
+		r := h.catalog.Registry
 		e.Rows = slices.DeleteFunc(e.Rows, func(row entry.Row) bool { return row.Table == id || r.Tables[row.Table].Owner == id })
 		e.Timers = slices.DeleteFunc(e.Timers, func(t entry.Timer) bool { return r.Timers[t.ID].Owner == id })
 		e.Skipped = e.Skipped.Without(func(mark uint32) bool { return int(mark-1) < len(r.Jobs) && r.Tables[r.Jobs[mark-1].Table].Owner == id })
@@ -117,14 +118,14 @@ func (h *host) DeleteRow(key []byte, table int) error {
 
 // deleteKept deletes an entry's kept rows of one table. Those of a list have its parent for their Owner.
 func (h *host) deleteKept(e *working, id uint8) {
-	if tables := h.upgrades.registry.Tables; tables[id].List && release.ListsOwnTheirKeptRows.At(h.upgrades.level) {
+	if tables := h.catalog.Tables; tables[id].List && release.ListsOwnTheirKeptRows.At(h.catalog.Level) {
 		e.Rows = slices.DeleteFunc(e.Rows, func(row entry.Row) bool { return tables[row.Table].Kept && tables[row.Table].Name == tables[id].Name })
 	}
 }
 
 func (h *host) KeptRow(key []byte, former int) ([]byte, bool, error) {
 	e, err := h.entries.open(key, use{})
-	id := h.binding.formers[former]
+	id := h.binding.Formers[former]
 	if err != nil || id < 0 {
 		return nil, false, err
 	}
@@ -137,7 +138,7 @@ func (h *host) Due(key []byte, timer int) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	id := h.binding.timers[timer]
+	id := h.binding.Timers[timer]
 	return e.Timer(id).Due, nil
 }
 
@@ -146,8 +147,8 @@ func (h *host) SetTimer(key []byte, timer int, at int64) error {
 	if err != nil {
 		return err
 	}
-	t := entry.Timer{ID: h.binding.timers[timer], Due: at}
-	if at < h.upgrades.registry.starts[h.place-1] {
+	t := entry.Timer{ID: h.binding.Timers[timer], Due: at}
+	if at < h.catalog.Start(h.place) {
 		t.After = h.place - 1 // A retry sees an old time, and what it sets must not go back to an old version.
 	}
 	e.written = e.written || at != 0 || e.Timer(t.ID).Due != 0
@@ -166,10 +167,10 @@ func (h *host) Emit(key []byte, event int, value []byte) error {
 
 // flaw says why an entry cannot be stored as a call or a step has left it, or returns nil.
 func (h *host) flaw(e *entry.Entry) *limitError {
-	if flaw := h.upgrades.oversize(e); flaw != nil {
+	if flaw := oversize(h.catalog, e); flaw != nil {
 		return flaw
 	}
-	r := h.upgrades.registry
+	r := h.catalog.Registry
 	if e.Plain() {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 )
 
@@ -15,8 +16,8 @@ func TestOneCallerFailsAProbationOnlyUntilItIsRevoked(t *testing.T) {
 	honest.By, hostile.By = "shop", "mallory"
 	tryUpgrade := func() {
 		chunks := chunksOf(variant(t, "dearer"))
-		hash, active := chunks[0].Module, m.Catalog().Active().Number
-		apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: active, Probation: protocol.UsualTerms})...)
+		hash, active := moduleOf(chunks), m.Catalog().Active().Number
+		apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: hash, Voter: 1}}, command.Command{Body: command.Activate{Module: hash, Replaces: active, Probation: protocol.UsualTerms}})...)
 		apply(t, m, honest)
 		written, _, _ := m.Peek([]byte("a"))
 		written = bytes.Clone(written)
@@ -31,7 +32,7 @@ func TestOneCallerFailsAProbationOnlyUntilItIsRevoked(t *testing.T) {
 	if v := m.Catalog().Active(); v.Number != 3 || v.Restores != 1 || v.Why != protocol.ByProbation {
 		t.Fatalf("after the failures, the active version is %+v", v)
 	}
-	apply(t, m, Command{Kind: Revoke, Name: "mallory"})
+	apply(t, m, command.Command{Body: command.Revoke{Name: "mallory"}})
 	tryUpgrade()
 	if v := m.Catalog().Active(); v.Number != 4 || m.Usage().Probation.Failures != 0 {
 		t.Errorf("a revoked caller left %d failures, and the active version is %+v", m.Usage().Probation.Failures, v)

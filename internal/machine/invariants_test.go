@@ -5,6 +5,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"example.com/rulebook/internal/machine/command"
 )
 
 func TestABrokenPassHaltsAndIsNotRestored(t *testing.T) {
@@ -12,12 +14,12 @@ func TestABrokenPassHaltsAndIsNotRestored(t *testing.T) {
 	defer s.m.Close()
 	s.run(words{"open", "a"}, words{"job", "bonus", "id=1"})
 	s.run(words{"upgrade", "a11j"})
-	u, g := *s.m.upgrades, *s.m.upgrades.migration
-	g.Version, u.migration = 2, &g
-	s.m.publish(u)
+	u, g := *s.m.catalog, *s.m.catalog.Migration
+	g.Version, u.Migration = 2, &g
+	s.m.catalog = u.WithSettings(u.Settings) // which checks it anew
 
 	const want = "lacks its job bonus"
-	err := s.m.Apply(0, encodeAll([]Command{{Kind: Sweep}}), nil)
+	err := s.m.Apply(0, encodeAll([]command.Command{{Body: command.Sweep{}}}), nil)
 	if _, halted := errors.AsType[*Halt](err); !halted || !strings.Contains(err.Error(), want) {
 		t.Errorf("a sweep came to %v", err)
 	}

@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/release"
 )
 
-func onProbation(expected string) Command {
-	return Command{Probation: protocol.Terms{Window: 150, Allowed: 100}, Rises: Rises{outcomes.Usual, expected}}
+func onProbation(expected string) command.Activate {
+	return command.Activate{Probation: protocol.Terms{Window: 150, Allowed: 100}, Rises: outcomes.Rises{Limits: outcomes.Usual, Expected: expected}}
 }
 
 // addNothing orders calls that the variant "whole" takes, and that any fee has declined.
@@ -42,7 +43,7 @@ func composeJumps(t *testing.T, seed uint64) []moment {
 	defer a.m.Close()
 	a.history = []moment{{after: observe(a.m)}}
 	a.addNothing(5, "shop") // which are not counted
-	a.apply(Command{Kind: RaiseLevel, Level: 5})
+	a.apply(command.Command{Body: command.RaiseLevel{Level: 5}})
 	jump := protocol.Jump{Method: "add", Outcome: "declined", Before: protocol.Outcomes{Calls: 100}, Now: protocol.Outcomes{Calls: 81, Declined: 81}}
 
 	a.addNothing(100, "shop")
@@ -63,14 +64,14 @@ func composeJumps(t *testing.T, seed uint64) []moment {
 	a.addNothing(150, "shop")
 	a.expectVerdict(6, protocol.ProbationPassed, protocol.Jump{})
 
-	a.apply(Command{Kind: Rollback, Replaces: 6})
+	a.apply(command.Command{Body: command.Rollback{Replaces: 6}})
 	a.addNothing(100, "shop")
 	a.activate("dearer", onProbation(""))
 	a.addNothing(150, "mallory")
 	a.expectVerdict(8, protocol.ProbationPassed, protocol.Jump{})
 
 	// The previous rules would decline these too.
-	a.apply(Command{Kind: Rollback, Replaces: 8})
+	a.apply(command.Command{Body: command.Rollback{Replaces: 8}})
 	a.addNothing(100, "shop")
 	a.activate("dearer", onProbation(""))
 	for range 150 {
@@ -79,7 +80,7 @@ func composeJumps(t *testing.T, seed uint64) []moment {
 	a.expectVerdict(10, protocol.ProbationPassed, protocol.Jump{})
 
 	// They would take each withdrawal only after the payment just before it.
-	a.apply(Command{Kind: Rollback, Replaces: 10})
+	a.apply(command.Command{Body: command.Rollback{Replaces: 10}})
 	a.addNothing(3, "shop")
 	longer := onProbation("")
 	longer.Probation.Window = 200

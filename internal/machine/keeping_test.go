@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 )
 
@@ -26,7 +27,7 @@ func TestOldRowsTakeNoneOfAKeysRoom(t *testing.T) {
 	for _, name := range []string{"fixed", "hundredths"} {
 		apply(t, m, call(t, m, "set", `{"key": "a", "pad": 65500}`))
 		apply(t, m, upgradeCommands(m, variant(t, name), words{"keep-old"})...)
-		if apply(t, m, Command{Kind: Sweep}); m.Catalog().Migration != nil {
+		if apply(t, m, command.Command{Body: command.Sweep{}}); m.Catalog().Migration != nil {
 			t.Fatalf("the rewrite to %s came to %+v", name, m.Catalog().Migration)
 		}
 	}
@@ -39,24 +40,11 @@ func TestOldRowsTakeNoneOfAKeysRoom(t *testing.T) {
 	}
 }
 
-func TestOldRowsThatWereDroppedUseUpNoTable(t *testing.T) {
-	for level, want := range map[int]int{4: 301, release.Highest: mostIDs / 2} {
-		r := Registry{Tables: []Table{{Name: "record"}}}
-		for layout := range uint32(300) {
-			r.keep("record", layout, level)
-			r.Tables[r.findKept("record", layout)].Dropped = true
-		}
-		if len(r.Tables) != want {
-			t.Errorf("level %d has %d tables, want %d", level, len(r.Tables), want)
-		}
-	}
-}
-
 func TestOldRowsDoNotKeepAStuckRecordFromBeingReplaced(t *testing.T) {
 	m := startAt(t, release.Highest)
 	apply(t, m, call(t, m, "set", `{"key": "a", "note": "panic"}`))
 	apply(t, m, upgradeCommands(m, variant(t, "tenths"), words{"keep-old"})...)
-	apply(t, m, Command{Kind: Sweep}, call(t, m, "set", `{"key": "a", "note": "anew"}`))
+	apply(t, m, command.Command{Body: command.Sweep{}}, call(t, m, "set", `{"key": "a", "note": "anew"}`))
 	if value, _, _ := m.Peek([]byte("a")); m.Catalog().Migration != nil || !bytes.Contains(value, []byte("panic")) {
 		t.Errorf("the key holds %q, and the migration is %+v", value, m.Catalog().Migration)
 	}
@@ -70,10 +58,10 @@ func TestAStuckRecordWithManyOldRowsCanBeReplaced(t *testing.T) {
 		m := startAt(t, release.Highest)
 		for _, name := range []string{"fixed", "hundredths"} {
 			apply(t, m, call(t, m, "set", `{"key": "a", "pad": 60000}`))
-			apply(t, m, append(upgradeCommands(m, variant(t, name), words{"keep-old"}), Command{Kind: Sweep})...)
+			apply(t, m, append(upgradeCommands(m, variant(t, name), words{"keep-old"}), command.Command{Body: command.Sweep{}})...)
 		}
 		apply(t, m, call(t, m, "set", `{"key": "a", "note": "panic", "pad": %d}`, c.pad))
-		apply(t, m, append(upgradeCommands(m, variant(t, "fourth"), words{"keep-old"}), Command{Kind: Sweep})...)
+		apply(t, m, append(upgradeCommands(m, variant(t, "fourth"), words{"keep-old"}), command.Command{Body: command.Sweep{}})...)
 		replace := call(t, m, "set", `{"key": "a", "note": "anew"}`)
 		if !c.fits {
 			if r := receiptOf(t, m, replace); r.Reason != protocol.RecordStuck {

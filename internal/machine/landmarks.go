@@ -1,6 +1,10 @@
 package machine
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/rulebook/internal/machine/codec"
+)
 
 // mostLandmarks is how many changes of history back an archive can be checked without the log.
 const mostLandmarks = 32
@@ -30,18 +34,18 @@ func (m *Machine) rewindLandmarks(index uint64) {
 	}
 }
 
-func (e *encoder) landmarks(list []Landmark) {
-	e.count(len(list))
+func encodeLandmarks(e *codec.Encoder, list []Landmark) {
+	e.Count(len(list))
 	for _, l := range list {
-		e.uint64(l.Era)
-		e.uint64(l.Index)
-		e.id(l.Chain)
+		e.Uint64(l.Era)
+		e.Uint64(l.Index)
+		e.ID(l.Chain)
 	}
 }
 
-func (d *decoder) landmarks() (list []Landmark) {
-	for n := d.count(); n > 0 && !d.bad; n-- {
-		list = append(list, Landmark{d.uint64(), d.uint64(), d.id()})
+func decodeLandmarks(d *codec.Decoder) (list []Landmark) {
+	for n := d.Count(); n > 0 && !d.Bad; n-- {
+		list = append(list, Landmark{d.Uint64(), d.Uint64(), d.ID()})
 	}
 	return list
 }

@@ -3,6 +3,9 @@ package machine
 import (
 	"strings"
 	"testing"
+
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // A restore makes the new voters ready, so it ends a schedule's wait. The version must not get the timers of a time at which calls ran the old one.
@@ -47,18 +50,18 @@ func restoreALateSchedule(t *testing.T, voters int) {
 func TestAScheduleWaitsForWithdrawnVotes(t *testing.T) {
 	for level, want := range map[int]uint32{5: 1, 6: 2} {
 		m, chunks := startAt(t, level), chunksOf(variant(t, "dearer"))
-		module, at := chunks[0].Module, m.Time()+second
-		ready := Command{Kind: Ready, Module: module, Voter: 1}
-		withdrawal := Command{Kind: Ready, Module: module, Voter: 1, Incapable: true, Refusal: Withdrawn.Refusal}
-		apply(t, m, append(chunks, ready, Command{Kind: Activate, Module: module, Replaces: 1, At: at}, withdrawal)...)
-		late := at + int64(2*LongestHold)
-		if err := m.Apply(late, encodeAll([]Command{{Kind: Ping}}), nil); err != nil {
+		module, at := moduleOf(chunks), m.Time()+second
+		ready := command.Command{Body: command.Ready{Module: module, Voter: 1}}
+		withdrawal := command.Command{Body: command.Ready{Module: module, Voter: 1, Incapable: true, Refusal: lifecycle.Withdrawn.Refusal}}
+		apply(t, m, append(chunks, ready, command.Command{Body: command.Activate{Module: module, Replaces: 1, At: at}}, withdrawal)...)
+		late := at + int64(2*lifecycle.LongestHold)
+		if err := m.Apply(late, encodeAll([]command.Command{{Body: command.Ping{}}}), nil); err != nil {
 			t.Fatal(err)
 		}
 		if holds := m.Catalog().Holds(late); holds != (level == 6) {
 			t.Errorf("at level %d, calls are held: %v, and the schedule is %+v", level, holds, m.Catalog().Schedule)
 		}
-		if apply(t, m, ready, Command{Kind: Ping}); m.Catalog().Active().Number != want {
+		if apply(t, m, ready, command.Command{Body: command.Ping{}}); m.Catalog().Active().Number != want {
 			t.Errorf("at level %d, version %d is active", level, m.Catalog().Active().Number)
 		}
 	}

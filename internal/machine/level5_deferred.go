@@ -3,12 +3,14 @@ package machine
 import (
 	"slices"
 
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 )
 
 // A cue is what the proven rules need to follow a command. With no method, it only runs the timers of the key in its args.
 type cue struct {
-	instant
+	lifecycle.Instant
 	method, by, args []byte
 
 	// A question is a call that they have failed on the state's rows. They only try it, and store nothing.
@@ -17,19 +19,19 @@ type cue struct {
 }
 
 func (c *cue) encode() []byte {
-	e := make(encoder, 0, 32+len(c.method)+len(c.by)+len(c.args)+len(c.rows))
-	e.uint32(c.version)
-	e.int64(c.time)
+	e := make(codec.Encoder, 0, 32+len(c.method)+len(c.by)+len(c.args)+len(c.rows))
+	e.Uint32(c.Version)
+	e.Int64(c.Time)
 	for _, field := range [][]byte{c.method, c.by, c.args} {
-		e.string(string(field))
+		e.String(string(field))
 	}
-	e.flag(c.question)
+	e.Flag(c.question)
 	return append(e, c.rows...)
 }
 
 func decodeCue(encoded []byte) cue {
-	d := decoder{rest: encoded}
-	return cue{instant{d.uint32(), d.int64()}, d.bytes(), d.bytes(), d.bytes(), d.flag(), d.all()}
+	d := codec.Decoder{Rest: encoded}
+	return cue{lifecycle.Instant{Version: d.Uint32(), Time: d.Int64()}, d.Bytes(), d.Bytes(), d.Bytes(), d.Flag(), d.All()}
 }
 
 // deferred is a queue of the cues that a shadow has yet to follow. Copies share its memory, which is never changed in place.

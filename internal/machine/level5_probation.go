@@ -4,9 +4,10 @@ import (
 	"slices"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/release"
-	"example.com/rulebook/internal/schema"
 )
 
 // The files level5_*.go are the probation of levels 1 to 5, with level 5's shadow. Their logs must replay as they ran, faults and all,
@@ -15,7 +16,7 @@ import (
 // leaveLevel5 drops the shadow at the raise to level 6. A running probation begins again, since nobody knows whose failures it has counted.
 // The earlier calls stay as the measure, and are taken for those of the trusted callers.
 func (m *Machine) leaveLevel5() {
-	old, v := m.methods, m.upgrades.active()
+	old, v := m.methods, m.catalog.Active()
 	m.methods, m.shadow, m.tally = methodCounts{}, shadow{}, protocol.Tally{}
 	for _, r := range old.recent {
 		m.counts.Recent = append(m.counts.Recent, outcomes.Split{outcomes.Trusted: r.Outcomes})
@@ -35,13 +36,13 @@ func (m *Machine) leaveLevel5() {
 // After an error nothing has changed.
 func (m *Machine) watchBelowLevel6(o *order, e *execution) error {
 	ran := e.outcome != Refused && !e.wake // or the pace of wakes would decide a probation
-	if v := m.upgrades.active(); v.Probation.Verdict == protocol.ProbationRunning {
+	if v := m.catalog.Active(); v.Probation.Verdict == protocol.ProbationRunning {
 		before := m.shadow
 		if err := m.countOnProbation(o, e, ran && m.tally.Calls < v.Probation.Window); err != nil {
 			m.shadow = before
 			return err
 		}
-		if m.upgrades.active().Number != v.Number {
+		if m.catalog.Active().Number != v.Number {
 			return nil
 		}
 	}
@@ -68,9 +69,9 @@ func (m *Machine) countOnProbation(o *order, e *execution, counts bool) (err err
 		}
 		m.shadow, findings = s.shadow, s.findings
 	}
-	tally, terms := m.tally, m.upgrades.active().Probation.Terms
-	tally.Calls += uint32(flag(counts))
-	tally.Failures += uint32(len(findings)) + uint32(flag(counts && !question && e.outcome == Failed))
+	tally, terms := m.tally, m.catalog.Active().Probation.Terms
+	tally.Calls += uint32(codec.Flag(counts))
+	tally.Failures += uint32(len(findings)) + uint32(codec.Flag(counts && !question && e.outcome == Failed))
 	if tally.Failures > terms.Allowed {
 		return m.failProbation(tally, protocol.Jump{})
 	}
@@ -86,7 +87,7 @@ func (m *Machine) countOnProbation(o *order, e *execution, counts bool) (err err
 		return err
 	}
 	if m.tally = tally; tally.Calls == terms.Window && m.shadow.questions == 0 {
-		m.publish(m.judged(protocol.ProbationPassed, tally, protocol.Jump{}))
+		m.endProbation(protocol.ProbationPassed, tally, protocol.Jump{})
 		m.shadow = shadow{}
 	}
 	return nil
@@ -118,10 +119,10 @@ func (c *methodCounts) copyInto(spare methodCounts) methodCounts {
 // countRecent notes a call that ran, for the next version to be compared with.
 func (m *Machine) countRecent(e *execution) {
 	if len(m.methods.recent) == 0 {
-		if !release.ProbationComparesMethods.At(m.upgrades.level) {
+		if !release.ProbationComparesMethods.At(m.catalog.Level) {
 			return
 		}
-		m.methods.recent = make([]outcomes.Recent, len(m.upgrades.active().Description.Methods))
+		m.methods.recent = make([]outcomes.Recent, len(m.catalog.Active().Description.Methods))
 	}
 	m.methods.recent[e.position].Count(e.caller, e.counted())
 }
@@ -143,7 +144,7 @@ func (m *Machine) compare(position int, by outcomes.Caller, call protocol.Outcom
 		m.methods.trials[position] = trial
 		return false, nil
 	}
-	method := m.upgrades.active().Description.Methods[position].Name
+	method := m.catalog.Active().Description.Methods[position].Name
 	return true, m.failProbation(tally, protocol.Jump{Method: method, Outcome: outcome, Before: trial.Before, Now: trial.Now})
 }
 
@@ -153,7 +154,7 @@ func (m *Machine) compareFindings(findings []finding, tally protocol.Tally) (jum
 		m.methods.trials = slices.Clone(m.methods.trials)
 	}
 	for _, f := range findings {
-		position, _ := m.upgrades.active().Description.Method(string(f.method))
+		position, _ := m.catalog.Active().Description.Method(string(f.method))
 		if jumped, err = m.compare(position, hashCaller(f.by, m.seed), protocol.Outcomes{Calls: 1, Failed: 1}, nil, tally); jumped || err != nil {
 			break
 		}
@@ -162,18 +163,18 @@ func (m *Machine) compareFindings(findings []finding, tally protocol.Tally) (jum
 }
 
 // trialsFor returns the counts with which the version of an activation begins. Methods are paired by name.
-func (m *Machine) trialsFor(c *Command, next *schema.Description) methodCounts {
-	if c.Probation.Window == 0 || c.Rises == (Rises{}) || len(m.methods.recent) == 0 && !m.methods.carriesOver(m.upgrades.level) {
+func (m *Machine) trialsFor(v *lifecycle.Version, rises outcomes.Rises) methodCounts {
+	if v.Probation.Window == 0 || rises == (outcomes.Rises{}) || len(m.methods.recent) == 0 && !m.methods.carriesOver(m.catalog.Level) {
 		return methodCounts{}
 	}
-	trials, expected := make([]outcomes.Trial, len(next.Methods)), c.Rises.expected()
-	for i, method := range next.Methods {
-		before, existed := m.upgrades.active().Description.Method(method.Name)
+	trials, expected := make([]outcomes.Trial, len(v.Description.Methods)), rises.ExpectedMethods()
+	for i, method := range v.Description.Methods {
+		before, existed := m.catalog.Active().Description.Method(method.Name)
 		if existed && !slices.Contains(expected, method.Name) {
-			trials[i] = m.methods.baseline(before, m.upgrades.level)
+			trials[i] = m.methods.baseline(before, m.catalog.Level)
 		}
 	}
-	return methodCounts{trials: trials, limits: c.Rises.Limits}
+	return methodCounts{trials: trials, limits: rises.Limits}
 }
 
 // carriesOver reports whether the active version has not passed its probation, so that its own calls are no measure for the next.
@@ -192,53 +193,53 @@ func (c *methodCounts) baseline(position, level int) outcomes.Trial {
 	return outcomes.Trial{}
 }
 
-func (c *methodCounts) encode(e *encoder, level int) {
+func (c *methodCounts) encode(e *codec.Encoder, level int) {
 	if !countsMethods(level) {
 		return
 	}
-	e.count(len(c.recent))
+	e.Count(len(c.recent))
 	for _, r := range c.recent {
-		e.outcomes(r.Outcomes)
-		e.uint32(uint32(r.Leader))
-		e.uint32(r.Lead)
+		e.Outcomes(r.Outcomes)
+		e.Uint32(uint32(r.Leader))
+		e.Uint32(r.Lead)
 	}
-	e.count(len(c.trials))
+	e.Count(len(c.trials))
 	for _, t := range c.trials {
-		e.outcomes(t.Before)
-		e.outcomes(t.Now)
-		e.uint32(uint32(t.Main))
-		e.uint32(t.Inquiry.After)
-		e.uint32(t.Inquiry.Asked)
-		e.uint32(t.Inquiry.Accepted)
+		e.Outcomes(t.Before)
+		e.Outcomes(t.Now)
+		e.Uint32(uint32(t.Main))
+		e.Uint32(t.Inquiry.After)
+		e.Uint32(t.Inquiry.Asked)
+		e.Uint32(t.Inquiry.Accepted)
 		for _, g := range t.Others {
-			e.uint32(uint32(g.First))
-			e.outcomes(g.Outcomes)
+			e.Uint32(uint32(g.First))
+			e.Outcomes(g.Outcomes)
 		}
 	}
-	e.riseLimits(c.limits)
+	c.limits.Encode(e)
 }
 
-func (c *methodCounts) decode(d *decoder, u *upgrades) {
-	if !countsMethods(u.level) {
+func (c *methodCounts) decode(d *codec.Decoder, level, methods int) {
+	if !countsMethods(level) {
 		return
 	}
-	for range d.allOrNone(len(u.active().Description.Methods)) {
-		c.recent = append(c.recent, outcomes.Recent{Outcomes: d.outcomes(), Leader: outcomes.Caller(d.uint32()), Lead: d.uint32()})
+	for range allOrNone(d, methods) {
+		c.recent = append(c.recent, outcomes.Recent{Outcomes: d.Outcomes(), Leader: outcomes.Caller(d.Uint32()), Lead: d.Uint32()})
 	}
-	for range d.allOrNone(len(u.active().Description.Methods)) {
-		t := outcomes.Trial{Before: d.outcomes(), Now: d.outcomes(), Main: outcomes.Caller(d.uint32())}
-		t.Inquiry = outcomes.Inquiry{After: d.uint32(), Asked: d.uint32(), Accepted: d.uint32()}
+	for range allOrNone(d, methods) {
+		t := outcomes.Trial{Before: d.Outcomes(), Now: d.Outcomes(), Main: outcomes.Caller(d.Uint32())}
+		t.Inquiry = outcomes.Inquiry{After: d.Uint32(), Asked: d.Uint32(), Accepted: d.Uint32()}
 		for i := range t.Others {
-			t.Others[i] = outcomes.Group{First: outcomes.Caller(d.uint32()), Outcomes: d.outcomes()}
+			t.Others[i] = outcomes.Group{First: outcomes.Caller(d.Uint32()), Outcomes: d.Outcomes()}
 		}
 		c.trials = append(c.trials, t)
 	}
-	c.limits = d.riseLimits()
+	c.limits = outcomes.DecodeLimits(d)
 }
 
 // allOrNone reads a count that must be all, or 0.
-func (d *decoder) allOrNone(all int) int {
-	n := d.count()
-	d.require(n == 0 || n == all)
+func allOrNone(d *codec.Decoder, all int) int {
+	n := d.Count()
+	d.Require(n == 0 || n == all)
 	return min(n, all)
 }

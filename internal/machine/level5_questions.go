@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/rulebook/internal/machine/codec"
 	"example.com/rulebook/internal/machine/entry"
 )
 
@@ -19,13 +20,13 @@ type finding struct{ method, by []byte }
 
 // ask queues a call that the referees have just failed.
 func (s *understudy) ask(o *order) {
-	s.owe(cue{s.upgrades.now(o.time), o.method, o.by, o.args, true, s.rowsMet()}, s.cost())
+	s.owe(cue{s.catalog.Now(o.time), o.Method, o.By, o.Args, true, s.rowsMet()}, s.cost())
 	s.questions++
 }
 
 // answer drops a question about an earlier version, whose probation is over.
 func (s *understudy) answer(c cue, o *order) error {
-	if c.version != s.upgrades.active().Number {
+	if c.Version != s.catalog.Active().Number {
 		return nil
 	}
 	outcome, err := s.run(o)
@@ -49,9 +50,9 @@ func (s *understudy) leaveUnclear(c cue) {
 
 // rowsMet encodes each key of the latest run, with those of its settled rows that the run read and the proven rules know. A list stands for its owner.
 func (s *understudy) rowsMet() []byte {
-	var e encoder
+	var e codec.Encoder
 	var stored entry.Entry
-	r := s.upgrades.registry
+	r := s.catalog.Registry
 	for i := range s.tx.touched {
 		t := &s.tx.touched[i]
 		record, found, _ := s.recorder.Get(t.key)
@@ -67,12 +68,12 @@ func (s *understudy) rowsMet() []byte {
 				}
 			}
 			for _, row := range stored.Rows {
-				if !r.Tables[row.Table].List && read.has(row.Table) && r.hasTable(s.of, row.Table) {
+				if !r.Tables[row.Table].List && read.has(row.Table) && r.HasTable(s.of, row.Table) {
 					tables = append(tables, row.Table)
 				}
 			}
-			e.string(string(t.key))
-			e.string(string(tables))
+			e.String(string(t.key))
+			e.String(string(tables))
 		}
 	}
 	return e
@@ -86,8 +87,8 @@ func (s *understudy) lackedARow(met []byte) bool {
 		_, has := shaded.Row(table)
 		return !has
 	}
-	for d := (decoder{rest: met}); len(d.rest) > 0; {
-		key, tables := d.bytes(), d.bytes()
+	for d := (codec.Decoder{Rest: met}); len(d.Rest) > 0; {
+		key, tables := d.Bytes(), d.Bytes()
 		h := s.find(key, s.seed)
 		at := slices.IndexFunc(s.tx.touched, func(t touched) bool { return bytes.Equal(t.key, key) })
 		if shaded.Reset(); h == nil || at < 0 {
@@ -97,7 +98,7 @@ func (s *understudy) lackedARow(met []byte) bool {
 		if t := &s.tx.touched[at]; t.changed {
 			record, exists = t.settled, t.settled.Key != nil
 		}
-		if exists && s.upgrades.registry.Decode(&shaded, record) != nil || slices.ContainsFunc(tables, lacks) {
+		if exists && s.catalog.Decode(&shaded, record) != nil || slices.ContainsFunc(tables, lacks) {
 			return true
 		}
 	}

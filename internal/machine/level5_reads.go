@@ -30,12 +30,12 @@ func (n *readNoter) Get(key []byte) ([]byte, bool, error) {
 
 func (n *readNoter) Row(key []byte, table int) ([]byte, bool, error) {
 	value, found, err := n.transaction.Row(key, table)
-	n.note(key, n.binding.tables[table], err)
+	n.note(key, n.binding.Tables[table], err)
 	return value, found, err
 }
 
 func (n *readNoter) Due(key []byte, timer int) (int64, error) {
 	at, err := n.transaction.Due(key, timer)
-	n.note(key, n.upgrades.registry.Timers[n.binding.timers[timer]].Owner, err)
+	n.note(key, n.catalog.Timers[n.binding.Timers[timer]].Owner, err)
 	return at, err
 }

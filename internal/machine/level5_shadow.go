@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/rulebook/internal/machine/codec"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
 )
@@ -118,60 +119,60 @@ func (s *shadow) sorted() []*shade {
 }
 
 func (h *shade) sum(seed uint64) table.Sum {
-	return table.Hash(h.Value, table.Hash(h.Key, seed+uint64(h.Layout)<<1+uint64(flag(h.exists))).Lo)
+	return table.Hash(h.Value, table.Hash(h.Key, seed+uint64(h.Layout)<<1+uint64(codec.Flag(h.exists))).Lo)
 }
 
 // encodeSummary is all that the digest takes.
-func (s *shadow) encodeSummary(e *encoder, level int) {
+func (s *shadow) encodeSummary(e *codec.Encoder, level int) {
 	if castsShadows(level) {
-		e.uint32(s.of)
-		e.int64(s.fuel)
-		e.flag(s.partial)
-		e.uint32(s.questions)
-		e.uint32(s.unclear)
-		e.int64(s.restedAt)
-		e.uint64(s.deferred.first)
-		e.sum(s.sum.Plus(s.deferred.sum))
+		e.Uint32(s.of)
+		e.Int64(s.fuel)
+		e.Flag(s.partial)
+		e.Uint32(s.questions)
+		e.Uint32(s.unclear)
+		e.Int64(s.restedAt)
+		e.Uint64(s.deferred.first)
+		e.Sum(s.sum.Plus(s.deferred.sum))
 	}
 }
 
-func (s *shadow) encode(e *encoder, level int) {
+func (s *shadow) encode(e *codec.Encoder, level int) {
 	if s.encodeSummary(e, level); s.of == 0 {
 		return
 	}
 	all := s.sorted()
-	e.count(len(all))
+	e.Count(len(all))
 	for _, h := range all {
-		e.string(string(h.Key))
-		e.string(string(h.Value))
-		e.uint32(h.Layout)
-		e.flag(h.exists)
+		e.String(string(h.Key))
+		e.String(string(h.Value))
+		e.Uint32(h.Layout)
+		e.Flag(h.exists)
 	}
 	cues := s.deferred.oldestFirst()
-	e.count(len(cues))
+	e.Count(len(cues))
 	for _, encoded := range cues {
-		e.string(string(encoded))
+		e.String(string(encoded))
 	}
 }
 
-func (s *shadow) decode(d *decoder, u *upgrades, seed uint64) {
-	if !castsShadows(u.level) {
+func (s *shadow) decode(d *codec.Decoder, level, versions int, seed uint64) {
+	if !castsShadows(level) {
 		return
 	}
-	s.of, s.fuel, s.partial = d.uint32(), d.int64(), d.flag()
-	s.questions, s.unclear, s.restedAt = d.uint32(), d.uint32(), d.int64()
-	s.deferred.first = d.uint64()
+	s.of, s.fuel, s.partial = d.Uint32(), d.Int64(), d.Flag()
+	s.questions, s.unclear, s.restedAt = d.Uint32(), d.Uint32(), d.Int64()
+	s.deferred.first = d.Uint64()
 	s.deferred.next = s.deferred.first
-	sum := d.sum()
+	sum := d.Sum()
 	if s.of != 0 {
-		for range d.count() {
-			s.put(table.Record{Key: d.bytes(), Value: d.bytes(), Layout: d.uint32()}, d.flag(), seed)
+		for range d.Count() {
+			s.put(table.Record{Key: d.Bytes(), Value: d.Bytes(), Layout: d.Uint32()}, d.Flag(), seed)
 		}
-		for range d.count() {
-			s.postpone(bytes.Clone(d.bytes()), seed)
+		for range d.Count() {
+			s.postpone(bytes.Clone(d.Bytes()), seed)
 		}
 	}
-	d.require(s.sum.Plus(s.deferred.sum) == sum && int(s.of) < len(u.versions))
+	d.Require(s.sum.Plus(s.deferred.sum) == sum && int(s.of) < versions)
 }
 
 // intact hashes it all afresh.

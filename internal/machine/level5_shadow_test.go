@@ -13,6 +13,8 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -46,13 +48,13 @@ func (p plans) upgrade(variant string, flags ...string) {
 
 func (p plans) upgradeOn(terms protocol.Terms, variant string, flags ...string) {
 	commands := upgradeCommands(p.Machine, bytes.Replace(p.wasm, []byte("variant=_"), []byte("variant="+variant), 1), flags)
-	commands[len(commands)-1].Probation = terms
+	amend(&commands[len(commands)-1], func(a *command.Activate) { a.Probation = terms })
 	apply(p.t, p.Machine, commands...)
 }
 
 // rush calls a method on so many keys, at 60,000 a second.
 func (p plans) rush(keys int, method, args string) {
-	var calls []Command
+	var calls []command.Command
 	for key := range keys {
 		calls = append(calls, call(p.t, p.Machine, method, `{"key": "%d", %s}`, key, args))
 	}
@@ -107,14 +109,16 @@ func (p plans) choose(key string, plan int) {
 	apply(p.t, p.Machine, call(p.t, p.Machine, "choose", `{"key": %q, "plan": %d}`, key, plan))
 }
 
-func (p plans) promote() { apply(p.t, p.Machine, Command{Kind: Job, JobID: "1", Name: "promote"}) }
+func (p plans) promote() {
+	apply(p.t, p.Machine, command.Command{Body: command.Job{JobID: "1", Name: "promote"}})
+}
 
 func TestAnOldFlawIsExcusedAfterAJobOrManyWrites(t *testing.T) {
 	for name, meanwhile := range map[string]func(plans){
 		"many writes":               func(p plans) { p.choose("a", 2); p.rush(110_000, "rent", `"plan": 0`) },
 		"a write in a rush":         func(p plans) { p.rush(10_000, "rent", `"plan": 0`); p.choose("a", 2) },
 		"a job that runs":           plans.promote,
-		"a job that has ended":      func(p plans) { p.promote(); apply(p.t, p.Machine, Command{Kind: Sweep}) },
+		"a job that has ended":      func(p plans) { p.promote(); apply(p.t, p.Machine, command.Command{Body: command.Sweep{}}) },
 		"a job and another upgrade": func(p plans) { p.promote(); p.upgrade("x") },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -133,7 +137,7 @@ func TestASpoiltRowCountsAfterAJob(t *testing.T) {
 	p.upgrade("u")
 	p.choose("a", 0)
 	p.promote()
-	if apply(t, p.Machine, Command{Kind: Sweep}); p.outlasts("a") {
+	if apply(t, p.Machine, command.Command{Body: command.Sweep{}}); p.outlasts("a") {
 		t.Error("the version has stayed")
 	}
 }
@@ -218,7 +222,7 @@ func TestAProbationAwaitsItsShadowsAnswers(t *testing.T) {
 func TestARushOfWritesClearsNoSpoiltRow(t *testing.T) {
 	p := startPlans(t)
 	p.upgrade("z")
-	var writes []Command
+	var writes []command.Command
 	for i := range 20_000 {
 		writes = append(writes, call(t, p.Machine, "choose", `{"key": "%d"}`, i%101))
 	}
@@ -243,7 +247,7 @@ func TestARaiseExcusesNoRowThatWasSpoiltBeforeIt(t *testing.T) {
 	p := startPlansAt(t, 4)
 	p.upgrade("z")
 	p.rush(101, "choose", `"plan": 1`)
-	apply(t, p.Machine, Command{Kind: RaiseLevel, Level: 5})
+	apply(t, p.Machine, command.Command{Body: command.RaiseLevel{Level: 5}})
 	if p.rush(101, "charge", `"parts": 2`); p.Catalog().Active().Number == 2 {
 		t.Error("the version has stayed")
 	}
@@ -280,7 +284,7 @@ func TestTheRulesThatARollbackBringsStandByAfterARepeat(t *testing.T) {
 	p := startPlans(t)
 	p.upgradeOn(protocol.Terms{}, "d")
 	p.upgrade("d")
-	if !slices.ContainsFunc(p.Catalog().Needed(0, 0), func(m Module) bool { return m.Hash == protocol.HashOf(p.wasm) }) {
+	if !slices.ContainsFunc(p.Catalog().Needed(0, 0), func(m lifecycle.Module) bool { return m.Hash == protocol.HashOf(p.wasm) }) {
 		t.Error("version 1 need not be kept compiled")
 	}
 }
@@ -297,7 +301,7 @@ func TestAnOldFlawRollsNothingBackAfterTheRepairOfAJob(t *testing.T) {
 	if c := p.Catalog(); p.verdict(2) != protocol.ProbationFailed || !c.Migration.Paused || c.RepairNeeded {
 		t.Errorf("the repair has %s, and its job is %+v", p.verdict(2), c.Migration)
 	}
-	if apply(t, p.Machine, Command{Kind: Resume}, Command{Kind: Sweep}); p.Catalog().Migration != nil {
+	if apply(t, p.Machine, command.Command{Body: command.Resume{}}, command.Command{Body: command.Sweep{}}); p.Catalog().Migration != nil {
 		t.Errorf("the job is still %+v", p.Catalog().Migration)
 	}
 }
@@ -335,7 +339,7 @@ func TestAVersionThatFailedAndStayedIsNoMeasureOfTheNext(t *testing.T) {
 			case len(step) == 1 && step != "a":
 				p.upgrade(step)
 			case step == "yes":
-				apply(t, p.Machine, Command{Kind: Resume})
+				apply(t, p.Machine, command.Command{Body: command.Resume{}})
 			case step == "spoil":
 				p.choose(step, 1)
 				fallthrough
@@ -384,14 +388,14 @@ func TestAFullShadowIsTheSameOnAnyNumberOfWorkers(t *testing.T) {
 	for _, workers := range []int{1, 2, 4} {
 		m := start(t, Genesis{Voters: 1, Level: 5, Module: stepsModule(t, "a11")}, Options{Workers: workers, Grain: 1})
 		defer m.Close()
-		var opens, wakes []Command
+		var opens, wakes []command.Command
 		for key := range 2000 {
 			opens = append(opens, call(t, m, "open", `{"key": "%d", "once": 1, "note": "leave"}`, key))
-			wakes = append(wakes, Command{Kind: Wake, Key: fmt.Append(nil, key)})
+			wakes = append(wakes, command.Command{Body: command.Wake{Key: fmt.Append(nil, key)}})
 		}
 		apply(t, m, opens...)
 		commands := upgradeCommands(m, stepsModule(t, "b11"), nil)
-		commands[len(commands)-1].Probation = protocol.UsualTerms
+		amend(&commands[len(commands)-1], func(a *command.Activate) { a.Probation = protocol.UsualTerms })
 		apply(t, m, commands...)
 		// Only a key that has gone fits, and not its entry.
 		fill := func(int, *Receipt) { m.shadow.bytes = mostShadowBytes - quotaBytes([]byte("2000"), 0) }
@@ -433,7 +437,7 @@ func TestARowThatATimerMakesUnderEveryVersionIsNoNewRow(t *testing.T) {
 	p := startPlans(t)
 	p.upgrade("d")
 	apply(t, p.Machine, call(t, p.Machine, "order", `{"key": "a"}`))
-	if err := p.Apply(p.Time()+2*second, encodeAll([]Command{call(t, p.Machine, "share", `{"key": "a"}`)}), nil); err != nil {
+	if err := p.Apply(p.Time()+2*second, encodeAll([]command.Command{call(t, p.Machine, "share", `{"key": "a"}`)}), nil); err != nil {
 		t.Fatal(err)
 	}
 	if p.awaitAnswers(); p.tally.Calls < 2 || p.tally.Failures > 0 {

@@ -3,6 +3,7 @@ package machine
 import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -32,22 +33,17 @@ func (m *Machine) castShadow() {
 	if active.Probation.Verdict != protocol.ProbationRunning || !castsShadows(c.Level) {
 		return
 	}
-	proven := c.provenReferee()
+	proven := c.ProvenReferee()
 	if proven == nil {
 		return
 	}
-	if active.Restores != 0 || c.unproven(&c.Versions[active.Number-2]) {
+	if active.Restores != 0 || c.Unproven(&c.Versions[active.Number-2]) {
 		m.shadow = inherited
 		m.shadow.partial = inherited.partial || inherited.of == 0
 		m.shadow.questions, m.shadow.unclear = 0, 0
 	}
 	m.shadow.of = proven.Number
-	m.shadow.partial = m.shadow.partial || m.upgrades.passRepairedSince(proven.Number) // It writes every entry, and no code can stand in for it.
-}
-
-// passRepairedSince reports whether the running pass has the code of a repair that came after a version.
-func (u *upgrades) passRepairedSince(version uint32) bool {
-	return u.migration != nil && u.migration.Version > max(version, u.migration.began)
+	m.shadow.partial = m.shadow.partial || m.catalog.PassRepairedSince(proven.Number) // It writes every entry, and no code can stand in for it.
 }
 
 // An understudy is the store of a call that runs in a shadow. It reads the entries that the shadow lacks from the state.
@@ -65,7 +61,7 @@ func (m *Machine) understudy() *understudy {
 
 func (s *understudy) Get(key []byte) (stored table.Record, found bool, number int) {
 	if h := s.find(key, s.seed); h != nil {
-		return h.stamped(s.upgrades.registry.Stamp), h.exists, len(s.tx.touched)
+		return h.stamped(s.catalog.Stamp), h.exists, len(s.tx.touched)
 	}
 	stored, found, _ = s.recorder.Get(key)
 	return stored, found, len(s.tx.touched)
@@ -73,7 +69,7 @@ func (s *understudy) Get(key []byte) (stored table.Record, found bool, number in
 
 // Put loses an entry that has stopped before the running pass, since it may be in an old layout.
 func (s *understudy) Put(number int, value []byte, layout uint32) {
-	if key := s.tx.touched[number].key; s.upgrades.awaitsPass(layout) {
+	if key := s.tx.touched[number].key; s.catalog.AwaitsPass(layout) {
 		s.lose(key)
 	} else {
 		s.store(table.Record{Key: key, Value: value, Layout: layout}, true)
@@ -96,7 +92,7 @@ func (s *understudy) lose(key []byte) {
 
 // takeIn has the shadow follow a call or a wake which is about to be stored, now or later. An error is the host's trouble.
 func (s *understudy) takeIn(o *order, e *execution, question bool) error {
-	behind, before, now := !s.deferred.empty(), s.shadow.fuel, s.upgrades.now(o.time)
+	behind, before, now := !s.deferred.empty(), s.shadow.fuel, s.catalog.Now(o.time)
 	if question {
 		s.ask(o)
 	}
@@ -111,11 +107,11 @@ func (s *understudy) takeIn(o *order, e *execution, question bool) error {
 			}
 		}
 		if !wrote { // lest more timers pile up than a call may run
-			s.owe(cue{instant: now, args: e.accesses[i].Key()}, e.fuel)
+			s.owe(cue{Instant: now, args: e.accesses[i].Key()}, e.fuel)
 		}
 	}
 	if wrote {
-		s.owe(cue{instant: now, method: o.method, by: o.by, args: o.args}, e.fuel)
+		s.owe(cue{Instant: now, method: o.Method, by: o.By, args: o.Args}, e.fuel)
 	}
 	switch own := s.shadow.fuel - before; {
 	case s.bytes > mostShadowBytes/2: // so that it has caught up before it is full
@@ -165,7 +161,7 @@ func (s *understudy) giveUp() {
 		return
 	}
 	for _, encoded := range s.deferred.oldestFirst() {
-		if c := decodeCue(encoded); c.question && c.version == s.upgrades.active().Number {
+		if c := decodeCue(encoded); c.question && c.Version == s.catalog.Active().Number {
 			s.leaveUnclear(c)
 		}
 	}
@@ -173,10 +169,10 @@ func (s *understudy) giveUp() {
 }
 
 func (s *understudy) follow(c cue) (err error) {
-	s.standIn, s.asOf = s.of, c.version
+	s.standIn, s.asOf = s.of, c.Version
 	defer func() { s.standIn, s.asOf = 0, 0 }()
-	o := &order{time: c.time}
-	switch o.method, o.by, o.args = c.method, c.by, c.args; {
+	o := &order{time: c.Time}
+	switch o.Method, o.By, o.Args = c.method, c.by, c.args; {
 	case c.question:
 		return s.answer(c, o)
 	case len(c.method) > 0:
@@ -224,12 +220,12 @@ func (m *Machine) shadowThroughPass() error {
 		return err
 	}
 	s.giveUp()
-	s.upgrades, s.standIn = m.upgrades, s.of
+	s.catalog, s.standIn = m.catalog, s.of
 	defer func() { s.standIn = 0 }()
 	for _, h := range s.sorted() {
 		if s.burned > mostShadowFuel {
 			s.lose(h.Key)
-		} else if err := s.preserve(h.stamped(s.upgrades.registry.Stamp-1), h.exists); err != nil {
+		} else if err := s.preserve(h.stamped(s.catalog.Stamp-1), h.exists); err != nil {
 			return err
 		}
 	}
@@ -244,9 +240,9 @@ func (h *shade) stamped(stamp uint32) table.Record {
 
 // preserve adds an entry, once it has taken it through the running pass.
 func (s *understudy) preserve(stored table.Record, exists bool) error {
-	if exists && s.upgrades.awaitsPass(stored.Layout) {
-		s.begin(s.upgrades)
-		done, err := s.settle(&s.swept, &stored, instant{})
+	if exists && s.catalog.AwaitsPass(stored.Layout) {
+		s.begin(s.catalog)
+		done, err := s.settle(&s.swept, &stored, lifecycle.Instant{})
 		if s.burned += max(s.spent-s.forfeited, leastShadowFuel); err != nil || done.stopped != nil {
 			s.forget(stored.Key, s.seed)
 			return err

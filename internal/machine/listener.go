@@ -86,7 +86,7 @@ func (d *draft) written() (Written, bool) {
 	if !d.ran() || d.readOnly {
 		return Written{}, false
 	}
-	return Written{int(d.position), d.by, d.args, d.accesses}, true
+	return Written{int(d.position), d.By, d.Args, d.accesses}, true
 }
 
 // cutRuns makes runs of the drafts between two positions, which begin at a position in a batch.
@@ -126,7 +126,7 @@ func (r *Run) prefetch() {
 		if d := &r.drafts[i]; d.called && len(d.accesses) > 0 {
 			f.Add(pages.BytesOf(&d.accesses[0]))
 			f.Add(d.link[len(d.link)-1:])
-			f.Add(d.args[:min(len(d.args), 1)])
+			f.Add(d.Args[:min(len(d.Args), 1)])
 		}
 	}
 	f.Fetch()

@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -14,7 +15,7 @@ import (
 type Listing struct {
 	Index   uint64
 	Time    int64
-	Catalog *Catalog
+	Catalog *lifecycle.Catalog
 	Digest  protocol.Digest
 
 	rest    *bufio.Reader

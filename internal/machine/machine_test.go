@@ -10,9 +10,12 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/settings"
 )
 
-func apply(t testing.TB, m *Machine, commands ...Command) {
+func apply(t testing.TB, m *Machine, commands ...command.Command) {
 	t.Helper()
 	var batch [][]byte
 	for _, c := range commands {
@@ -20,7 +23,7 @@ func apply(t testing.TB, m *Machine, commands ...Command) {
 	}
 	err := m.Apply(m.Time(), batch, func(i int, r *Receipt) {
 		if r.Outcome != OK {
-			t.Fatalf("%v: %+v", commands[i].Kind, r)
+			t.Fatalf("%v: %+v", commands[i].Kind(), r)
 		}
 	})
 	if err != nil {
@@ -29,16 +32,16 @@ func apply(t testing.TB, m *Machine, commands ...Command) {
 	m.Settle(m.Index())
 }
 
-func call(t testing.TB, m *Machine, method, json string, args ...any) Command {
-	return Command{Kind: Call, Method: method, Args: arguments(t, m, method, fmt.Sprintf(json, args...))}
+func call(t testing.TB, m *Machine, method, json string, args ...any) command.Command {
+	return command.Command{Body: command.Call{Method: method, Args: arguments(t, m, method, fmt.Sprintf(json, args...))}}
 }
 
 // upgrade activates a module on a machine with one voter.
 func upgrade(t testing.TB, m *Machine, module []byte) {
 	t.Helper()
 	chunks := chunksOf(module)
-	hash := chunks[0].Module
-	apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: m.Catalog().Active().Number})...)
+	hash := moduleOf(chunks)
+	apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: hash, Voter: 1}}, command.Command{Body: command.Activate{Module: hash, Replaces: m.Catalog().Active().Number}})...)
 }
 
 func startBank(t testing.TB) *Machine {
@@ -53,8 +56,8 @@ func TestGenesisIsChecked(t *testing.T) {
 		"no voters":        {Module: module},
 		"no module":        {Voters: 1},
 		"a negative time":  {Voters: 1, Module: module, Time: -1},
-		"a limit too high": {Voters: 1, Module: module, Limits: Limits{KeyBytes: 256}},
-		"a large module":   {Voters: 1, Module: module, Limits: Limits{ModuleBytes: 1000}},
+		"a limit too high": {Voters: 1, Module: module, Limits: settings.Limits{KeyBytes: 256}},
+		"a large module":   {Voters: 1, Module: module, Limits: settings.Limits{ModuleBytes: 1000}},
 	} {
 		if _, err := New(g, Options{Loader: new(loader)}); err == nil {
 			t.Errorf("a genesis with %s was accepted", name)
@@ -108,7 +111,7 @@ func TestInstancesAreClosedOnceIdle(t *testing.T) {
 	got = append(got, open())
 	upgrade(t, m, variant(t, "fixed"))
 	got = append(got, open())
-	apply(t, m, Command{Kind: Sweep})
+	apply(t, m, command.Command{Body: command.Sweep{}})
 	got = append(got, open())
 	if want := [][2]bool{{false, false}, {true, true}, {false, true}, {false, false}}; !slices.Equal(got, want) {
 		t.Errorf("the rules and the converter were open like %v, want %v", got, want)
@@ -122,9 +125,9 @@ func TestHundredsOfVersionsShareTheirModules(t *testing.T) {
 	for i := range 500 {
 		v := m.Catalog().Versions[i]
 		apply(t, m,
-			Command{Kind: Stage, Module: v.Module, Size: v.Size},
-			Command{Kind: Ready, Module: v.Module, Voter: 1},
-			Command{Kind: Activate, Module: v.Module, Replaces: v.Number + 1})
+			command.Command{Body: command.Stage{Module: v.Module, Size: v.Size}},
+			command.Command{Body: command.Ready{Module: v.Module, Voter: 1}},
+			command.Command{Body: command.Activate{Module: v.Module, Replaces: v.Number + 1}})
 	}
 	if each := (len(save(t, m.Snapshot())) - before) / 500; each > 100 {
 		t.Errorf("each version adds %d bytes to a snapshot", each)
@@ -132,17 +135,17 @@ func TestHundredsOfVersionsShareTheirModules(t *testing.T) {
 }
 
 func TestOnlyTheFirstStuckKeysAreListed(t *testing.T) {
-	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole"), Limits: Limits{RecordBytes: 10}}, Options{})
+	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole"), Limits: settings.Limits{RecordBytes: 10}}, Options{})
 	defer m.Close()
-	const n = MaxStuckKeys + 5
+	const n = lifecycle.MaxStuckKeys + 5
 	for i := range n {
 		apply(t, m, call(t, m, "set", `{"key": "%d", "note": "too long"}`, i))
 	}
 	upgrade(t, m, variant(t, "tenths"))
 	for !m.Catalog().Migration.Swept() {
-		apply(t, m, Command{Kind: Sweep})
+		apply(t, m, command.Command{Body: command.Sweep{}})
 	}
-	if g := m.Catalog().Migration; g.Stuck != n || len(g.StuckKeys) != MaxStuckKeys {
+	if g := m.Catalog().Migration; g.Stuck != n || len(g.StuckKeys) != lifecycle.MaxStuckKeys {
 		t.Errorf("%d records are stuck, and %d are listed", g.Stuck, len(g.StuckKeys))
 	}
 }
@@ -157,7 +160,7 @@ func TestAStepPassesOverOnlySoManyRecords(t *testing.T) {
 	}
 	steps := 0
 	for ; m.Catalog().Migration != nil; steps++ {
-		apply(t, m, Command{Kind: Sweep, Records: 1})
+		apply(t, m, command.Command{Body: command.Sweep{Records: 1}})
 	}
 	if steps <= 2 || steps > 2+1000/looksPerRecord {
 		t.Errorf("finding 2 records among 1,000 took %d steps", steps)
@@ -170,10 +173,10 @@ func TestTheCatalogChangesOnlyWithWhatItDescribes(t *testing.T) {
 	upgrade(t, m, variant(t, "tenths"))
 	catalog := m.Catalog()
 	described := describe(catalog)
-	if apply(t, m, call(t, m, "get", `{"key": "k0"}`), Command{Kind: Ping}); m.Catalog() != catalog {
+	if apply(t, m, call(t, m, "get", `{"key": "k0"}`), command.Command{Body: command.Ping{}}); m.Catalog() != catalog {
 		t.Error("a call changed the catalog")
 	}
-	apply(t, m, Command{Kind: Sweep, Records: 1}, Command{Kind: Sweep})
+	apply(t, m, command.Command{Body: command.Sweep{Records: 1}}, command.Command{Body: command.Sweep{}})
 	if upgrade(t, m, variant(t, "fixed")); describe(catalog) != described {
 		t.Errorf("a catalog changed from\n%s\nto\n%s", described, describe(catalog))
 	}
@@ -187,7 +190,7 @@ func TestASnapshotFindsDamage(t *testing.T) {
 			return []string{"a"}
 		},
 		"a module": func(m *Machine) []string {
-			m.Module(m.Catalog().Active().Module)[100] ^= 1
+			m.Catalog().ModuleWithHash(m.Catalog().Active().Module)[100] ^= 1
 			return nil
 		},
 	} {
@@ -221,40 +224,40 @@ func TestCallsDoNotAllocate(t *testing.T) {
 	}
 }
 
-var everyKind = []Command{
-	{Kind: Call, ID: ID{1}, Deadline: 1_800_000_000_123e6, Method: "add", Args: []byte{1, 2}},
-	{Kind: Ping},
-	{Kind: Stage, Module: protocol.Hash{2}, Size: 1 << 20, Offset: protocol.ChunkSize, Chunk: []byte("chunk")},
-	{Kind: Ready, Module: protocol.Hash{3}, Voter: 7, Refusal: "too old", Incapable: true},
-	{Kind: Activate, ID: ID{4}, Module: protocol.Hash{5}, Replaces: 300, Repair: true, By: "dana", Rehearsal: "passed", Probation: protocol.UsualTerms, At: 1_900_000_000e9},
-	{Kind: Rollback, Replaces: 300, By: "dana"},
-	{Kind: Cancel},
-	{Kind: Pause},
-	{Kind: Resume},
-	{Kind: Ping, ID: ID{1}, Deadline: 5e9, Life: 300e9},
-	{Kind: Ping, ID: ID{1}, Deadline: 1_800_000_005e9, Life: 300e9, Grace: true},
-	{Kind: Call, ID: ID{1}, Deadline: 5e9, Sequence: 300, Method: "add"},
-	{Kind: SetCeiling, Ceiling: Ceiling{Quotas{4, 3, 2}, 1}},
-	{Kind: SetPatience, Patience: 300e9},
-	{Kind: SetRelays, Relays: []string{"web", "shop:topup"}},
-	{Kind: SetQuotas, Quotas: Quotas{Records: 1 << 34, LongReceipts: 5}},
-	{Kind: Sweep, Records: 500},
-	{Kind: Call, ID: ID{1}, By: "shop", Method: "add", Args: []byte{1, 2}},
-	{Kind: Revoke, By: "dana", Name: "shop"},
-	{Kind: Wake, Key: []byte("a")},
-	{Kind: Job, By: "dana", JobID: "outage-7", Name: "goodwill", Args: []byte{1, 2}},
-	{Kind: Activate, Module: protocol.Hash{5}, Replaces: 1, KeepOld: true},
-	{Kind: DropTable, Name: "record@1"},
-	{Kind: PauseTimers},
-	{Kind: ResumeTimers},
-	{Kind: NoteOutlet, By: "billing", Outlet: Outlet{Kind: Topic, Place: "charges", Note: "{}"}},
-	{Kind: Trust, By: "operator", Name: "shop"},
-	{Kind: Distrust, By: "operator", Name: "shop"},
+var everyKind = []command.Command{
+	{ID: command.ID{1}, Deadline: 1_800_000_000_123e6, Body: command.Call{Method: "add", Args: []byte{1, 2}}},
+	{Body: command.Ping{}},
+	{Body: command.Stage{Module: protocol.Hash{2}, Size: 1 << 20, Offset: protocol.ChunkSize, Chunk: []byte("chunk")}},
+	{Body: command.Ready{Module: protocol.Hash{3}, Voter: 7, Refusal: "too old", Incapable: true}},
+	{ID: command.ID{4}, By: "dana", Body: command.Activate{Module: protocol.Hash{5}, Replaces: 300, Repair: true, Rehearsal: "passed", Probation: protocol.UsualTerms, At: 1_900_000_000e9}},
+	{By: "dana", Body: command.Rollback{Replaces: 300}},
+	{Body: command.Cancel{}},
+	{Body: command.Pause{}},
+	{Body: command.Resume{}},
+	{ID: command.ID{1}, Deadline: 5e9, Life: 300e9, Body: command.Ping{}},
+	{ID: command.ID{1}, Deadline: 1_800_000_005e9, Life: 300e9, Grace: true, Body: command.Ping{}},
+	{ID: command.ID{1}, Deadline: 5e9, Sequence: 300, Body: command.Call{Method: "add"}},
+	{Body: command.SetCeiling{Ceiling: settings.Ceiling{Quotas: settings.Quotas{Records: 4, Receipts: 3, LongReceipts: 2}, NewRecords: 1}}},
+	{Body: command.SetPatience{Patience: 300e9}},
+	{Body: command.SetRelays{Relays: []string{"web", "shop:topup"}}},
+	{Body: command.SetQuotas{Quotas: settings.Quotas{Records: 1 << 34, LongReceipts: 5}}},
+	{Body: command.Sweep{Records: 500}},
+	{ID: command.ID{1}, By: "shop", Body: command.Call{Method: "add", Args: []byte{1, 2}}},
+	{By: "dana", Body: command.Revoke{Name: "shop"}},
+	{Body: command.Wake{Key: []byte("a")}},
+	{By: "dana", Body: command.Job{JobID: "outage-7", Name: "goodwill", Args: []byte{1, 2}}},
+	{Body: command.Activate{Module: protocol.Hash{5}, Replaces: 1, KeepOld: true}},
+	{Body: command.DropTable{Name: "record@1"}},
+	{Body: command.PauseTimers{}},
+	{Body: command.ResumeTimers{}},
+	{By: "billing", Body: command.NoteOutlet{Outlet: settings.Outlet{Kind: settings.Topic, Place: "charges", Note: "{}"}}},
+	{By: "operator", Body: command.Trust{Name: "shop"}},
+	{By: "operator", Body: command.Distrust{Name: "shop"}},
 }
 
 func TestCommandsRoundTrip(t *testing.T) {
 	for _, want := range everyKind {
-		var got Command
+		var got command.Command
 		if err := got.Parse(want.Append(nil)); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)
 		}

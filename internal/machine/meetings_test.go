@@ -10,7 +10,10 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
 )
@@ -76,7 +79,7 @@ func (s *meeting) do(w words) string {
 		}
 		s.now, s.m = 0, start(s.t, Genesis{
 			Voters: int(cmp.Or(w.number("voters"), 1)), Level: int(cmp.Or(w.number("level"), release.Highest)),
-			Module: stepsModule(s.t, w[1]), Limits: Limits{RecordBytes: w.number("record_bytes")},
+			Module: stepsModule(s.t, w[1]), Limits: settings.Limits{RecordBytes: w.number("record_bytes")},
 		}, Options{})
 	case "at":
 		seconds, _ := strconv.ParseInt(w[1], 10, 64)
@@ -89,7 +92,7 @@ func (s *meeting) do(w words) string {
 	return ""
 }
 
-func (s *meeting) run(commands []Command) string {
+func (s *meeting) run(commands []command.Command) string {
 	before := observe(s.m)
 	first, after := s.apply(commands), observe(s.m)
 	if s.m.Rewind(before.Index); observe(s.m) != before {
@@ -104,13 +107,13 @@ func (s *meeting) run(commands []Command) string {
 	return first
 }
 
-func (s *meeting) apply(commands []Command) (text string) {
+func (s *meeting) apply(commands []command.Command) (text string) {
 	err := s.m.Apply(s.now, encodeAll(commands), func(i int, r *Receipt) {
 		lines := logLines(s.m.Catalog(), r.Version, s.m.Log())
 		if len(lines) > 100 { // just how many depends on the fuel that the compiler's code burns
 			lines = []string{"(many steps)"}
 		}
-		text = strings.Join(append([]string{answerText(s.m, commands[i].Method, r)}, lines...), "\n  ")
+		text = strings.Join(append([]string{answerText(s.m, methodOf(commands[i]), r)}, lines...), "\n  ")
 	})
 	if err != nil {
 		s.t.Fatal(err)
@@ -133,7 +136,7 @@ func (s *meeting) show(what string, keys []string) (lines []string) {
 			return []string{"none"}
 		}
 		kind := []string{"migration", "job", "drop"}[g.Kind]
-		return []string{kind + " " + pairs("left", usage.Unconverted, "stuck", g.Stuck, "failed", g.Failed, "paused", flag(g.Paused), "layouts", usage.Layouts())}
+		return []string{kind + " " + pairs("left", usage.Unconverted, "stuck", g.Stuck, "failed", g.Failed, "paused", codec.Flag(g.Paused), "layouts", usage.Layouts())}
 	case "verdicts":
 		for _, v := range c.Versions {
 			lines = append(lines, pairs("version", v.Number, "verdict", v.Probation.Verdict))
@@ -142,7 +145,7 @@ func (s *meeting) show(what string, keys []string) (lines []string) {
 		return []string{fmt.Sprint(s.timers().Modules)}
 	case "jobs":
 		for _, j := range c.Jobs {
-			lines = append(lines, pairs("id", j.ID, "total", j.Total, "failed", j.Failed, "ended", flag(j.EndedAt != 0), "stopped", flag(j.Stopped)))
+			lines = append(lines, pairs("id", j.ID, "total", j.Total, "failed", j.Failed, "ended", codec.Flag(j.EndedAt != 0), "stopped", codec.Flag(j.Stopped)))
 		}
 	}
 	for _, key := range keys {

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 )
 
@@ -20,7 +21,7 @@ func startAt(t *testing.T, level int) *Machine {
 }
 
 // receiptOf applies one command, whatever becomes of it.
-func receiptOf(t *testing.T, m *Machine, c Command) (receipt Receipt) {
+func receiptOf(t *testing.T, m *Machine, c command.Command) (receipt Receipt) {
 	t.Helper()
 	err := m.Apply(m.Time(), [][]byte{c.Append(nil)}, func(_ int, r *Receipt) {
 		receipt = *r
@@ -38,7 +39,7 @@ func TestARollbackPassesOverARepeatedUpgrade(t *testing.T) {
 		m := startAt(t, level)
 		upgrade(t, m, variant(t, "dearer"))
 		upgrade(t, m, variant(t, "dearer"))
-		if r := receiptOf(t, m, Command{Kind: Rollback, Replaces: 3}); m.Catalog().Active().Restores != want {
+		if r := receiptOf(t, m, command.Command{Body: command.Rollback{Replaces: 3}}); m.Catalog().Active().Restores != want {
 			t.Errorf("at level %d, the rollback got %+v and restores version %d; want %d", level, r, m.Catalog().Active().Restores, want)
 		}
 	}
@@ -47,13 +48,13 @@ func TestARollbackPassesOverARepeatedUpgrade(t *testing.T) {
 // Two commands whose fingerprints share their low half are told apart from level 3 on. An older receipt still answers its resend.
 func TestAReusedKeyIsToldFromAResend(t *testing.T) {
 	m := startAt(t, release.ChangingVoters)
-	var first, second Command
-	for seen, amount := map[uint32]Command{}, 1; first.Kind == 0; amount++ {
+	var first, second command.Command
+	for seen, amount := map[uint32]command.Command{}, 1; first.Body == nil; amount++ {
 		second = call(t, m, "add", `{"key": "a", "amount": %d}`, amount)
-		low := uint32(xxh3.HashSeed(second.Append(nil)[1:], m.seed+uint64(Call)))
+		low := uint32(xxh3.HashSeed(second.Append(nil)[1:], m.seed+uint64(command.KindCall)))
 		first, seen[low] = seen[low], second
 	}
-	send := func(c Command, id byte) Receipt {
+	send := func(c command.Command, id byte) Receipt {
 		c.ID[0], c.Deadline = id, 60e9
 		return receiptOf(t, m, c)
 	}
@@ -61,7 +62,7 @@ func TestAReusedKeyIsToldFromAResend(t *testing.T) {
 	if r := send(second, 1); r.Index != narrow.Index {
 		t.Errorf("at level 2 the other command got %+v, and must get the first one's receipt as it always has", r)
 	}
-	apply(t, m, Command{Kind: RaiseLevel, Level: release.Mended})
+	apply(t, m, command.Command{Body: command.RaiseLevel{Level: release.Mended}})
 	wide := send(first, 2)
 	m = restore(t, save(t, m.Snapshot()), m.options)
 	defer m.Close()
@@ -90,9 +91,9 @@ func TestAStuckRecordCanBeRemoved(t *testing.T) {
 		}
 	}
 	expect("remove", "a", protocol.RecordStuck)
-	apply(t, m, Command{Kind: RaiseLevel, Level: release.Mended})
+	apply(t, m, command.Command{Body: command.RaiseLevel{Level: release.Mended}})
 	expect("remove", "a", "")
-	apply(t, m, Command{Kind: Sweep})
+	apply(t, m, command.Command{Body: command.Sweep{}})
 	expect("add", "b", protocol.RecordStuck, "b", "c", "d")
 	expect("set", "b", "", "c", "d")
 	expect("add", "b", "", "c", "d")

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -20,7 +21,7 @@ func beforeMidnight(t testing.TB, accounts int, o Options) (m *Machine, wakes []
 	open := commandsFor(t, m, words{"open", "000000000000", "tick=10"})[0]
 	var batch [][]byte
 	for i := range accounts {
-		copy(firstKey(open.Args), fmt.Sprintf("%012d", i))
+		copy(firstKey(argsOf(open)), fmt.Sprintf("%012d", i))
 		if batch = append(batch, open.Append(nil)); len(batch) == 4000 || i == accounts-1 {
 			applyAt(t, m, 0, batch, nil)
 			batch = nil
@@ -30,7 +31,7 @@ func beforeMidnight(t testing.TB, accounts int, o Options) (m *Machine, wakes []
 	view := m.table.View(nil)
 	defer view.Close()
 	view.Scan(table.Stripes, func(r table.Record) bool {
-		wakes = append(wakes, (&Command{Kind: Wake, Key: r.Key}).Append(nil))
+		wakes = append(wakes, command.Encode(command.Wake{Key: r.Key}))
 		return true
 	})
 	return m, wakes
@@ -54,7 +55,7 @@ func TestMidnightGivesNoCommandATurn(t *testing.T) {
 		commands = append(commands, encodeAll(commandsFor(t, m, words{"look", fmt.Sprintf("%012d", i)}))...)
 	}
 	rand.New(rand.NewPCG(1, 2)).Shuffle(len(commands), func(i, j int) { commands[i], commands[j] = commands[j], commands[i] })
-	applyAt(t, m, 10*second, encodeAll([]Command{{Kind: Ping}}), nil) // which the schedule takes as a block of its own
+	applyAt(t, m, 10*second, encodeAll([]command.Command{{Body: command.Ping{}}}), nil) // which the schedule takes as a block of its own
 	turns := m.Turns()
 	var heard logListener
 	applyAt(t, m, 10*second, commands, &heard)
@@ -83,7 +84,7 @@ func BenchmarkMidnight(b *testing.B) {
 		for _, pass := range []words{{"job", "bonus", "id=1", "amount=2"}, {"upgrade", "a21", "keep-old"}, {"drop", "record@1"}} {
 			apply(b, m, commandsFor(b, m, pass)...)
 			for began = time.Now(); m.Catalog().Sweeping(); {
-				apply(b, m, Command{Kind: Sweep})
+				apply(b, m, command.Command{Body: command.Sweep{}})
 			}
 			b.ReportMetric(float64(*midnightKeys)/time.Since(began).Seconds(), pass[0]+"-rows/s")
 		}

@@ -11,6 +11,9 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -44,12 +47,12 @@ func (l *loader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	return load.(func() (*sandbox.Program, error))()
 }
 
-func chunksOf(module []byte) []Command {
-	var chunks []Command
+func chunksOf(module []byte) []command.Command {
+	var chunks []command.Command
 	hash := protocol.HashOf(module)
 	for at := 0; at < len(module); at += protocol.ChunkSize {
 		chunk := module[at:min(at+protocol.ChunkSize, len(module))]
-		chunks = append(chunks, Command{Kind: Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: chunk})
+		chunks = append(chunks, command.Command{Body: command.Stage{Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: chunk}})
 	}
 	return chunks
 }
@@ -88,13 +91,47 @@ func observe(m *Machine) outside {
 	return outside{m.Index(), m.Time(), m.Digest(), m.Chain(), m.Checkpoint(), m.Usage(), describe(m.Catalog())}
 }
 
-func describe(c *Catalog) string {
+func describe(c *lifecycle.Catalog) string {
 	var b strings.Builder
 	for _, v := range c.Versions {
 		label := v.Description.Label
 		v.Description = nil
 		fmt.Fprintf(&b, "%s %+v\n", label, v)
 	}
-	fmt.Fprintf(&b, "%+v %+v %+v %+v", c.Staged, c.Migration, c.Schedule, c.Limits)
+	for _, s := range c.Staged {
+		fmt.Fprintln(&b, s.Module, s.Size, s.Received, s.Complete, s.Votes)
+	}
+	fmt.Fprintf(&b, "%+v %+v %+v", c.Migration, c.Schedule, c.Limits)
 	return b.String()
+}
+
+const second = 1_000_000_000
+
+// moduleOf returns the hash of the module that some commands begin to stage.
+func moduleOf(chunks []command.Command) protocol.Hash { return chunks[0].Body.(command.Stage).Module }
+
+// amend changes the body of a command.
+func amend[B command.Body](c *command.Command, change func(*B)) {
+	body := c.Body.(B)
+	change(&body)
+	c.Body = body
+}
+
+func argsOf(c command.Command) []byte { return c.Body.(command.Call).Args }
+
+// methodOf is empty for a command that is no call.
+func methodOf(c command.Command) string {
+	call, _ := c.Body.(command.Call)
+	return call.Method
+}
+
+func raisesTooHigh(c command.Command) bool {
+	raise, _ := c.Body.(command.RaiseLevel)
+	return raise.Level > release.Highest
+}
+
+// bare are the commands that have no fields, by the names that scripts give them.
+var bare = map[string]command.Body{
+	"cancel": command.Cancel{}, "pause": command.Pause{}, "resume": command.Resume{},
+	"pause-timers": command.PauseTimers{}, "resume-timers": command.ResumeTimers{},
 }

@@ -9,28 +9,11 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/schema"
 )
-
-// A timer has been outstanding since version 3 of 12, and a conversion since version 7.
-func TestOldModulesAreKeptOnlyAsFarAsMemoryAllows(t *testing.T) {
-	c := &Catalog{Migration: &Migration{Version: 7}, modules: make([]module, 12), upgrades: new(upgrades)}
-	for n := range uint32(12) {
-		timed := &schema.Description{Layout: n, Parts: schema.Parts{Timers: make([]schema.Timer, 1)}} // no rollback crosses a layout
-		c.Versions = append(c.Versions, Version{Number: n + 1, Module: protocol.Hash{byte(n + 1)}, Description: timed})
-	}
-	for memory, want := range map[int64]string{512 << 20: "[7 12 3 11]", 4 << 30: "[7 12 3 4 10 11]", 0: "[7 12 3 4 5 6 8 9 10 11]"} {
-		var kept []byte
-		for _, m := range c.Needed(3, memory) {
-			kept = append(kept, m.Hash[0])
-		}
-		if fmt.Sprint(kept) != want {
-			t.Errorf("with %d bytes it keeps %v, and should keep %s", memory, kept, want)
-		}
-	}
-}
 
 // tokens runs modules of two bytes: a variant of testdata/spoiling, and a number. It asks check before each load.
 type tokens struct {
@@ -82,34 +65,35 @@ func (c *career) start(g Genesis, workers int) *Machine {
 }
 
 // next returns a batch, which may be refused, and its time.
-func (c *career) next(m *Machine) (commands []Command, time int64) {
+func (c *career) next(m *Machine) (commands []command.Command, time int64) {
 	time, active := m.Time()+c.rng.Int64N(second), m.Catalog().Active()
 	switch roll := c.rng.IntN(20); {
-	case roll < 5 && c.upgrades < 2*mostUnproven:
+	case roll < 5 && c.upgrades < 2*lifecycle.MostUnproven:
 		c.upgrades++
 		token := []byte{"muu"[c.rng.IntN(3)], c.upgrades}
 		if c.rng.IntN(5) == 0 {
 			token = m.Catalog().Module(1 + c.rng.Uint32N(active.Number))
 		}
 		commands = upgradeCommands(m, token, nil)
-		activate := &commands[len(commands)-1]
-		activate.Probation, activate.Repair = protocol.Terms{Window: []uint32{0, 12, 40, 40}[c.rng.IntN(4)], Allowed: 2}, c.rng.IntN(8) == 0
-		if c.rng.IntN(6) == 0 {
-			activate.At = time + 2*second
-		}
+		amend(&commands[len(commands)-1], func(activate *command.Activate) {
+			activate.Probation, activate.Repair = protocol.Terms{Window: []uint32{0, 12, 40, 40}[c.rng.IntN(4)], Allowed: 2}, c.rng.IntN(8) == 0
+			if c.rng.IntN(6) == 0 {
+				activate.At = time + 2*second
+			}
+		})
 	case roll < 7:
-		commands = []Command{{Kind: Rollback, Replaces: active.Number}}
+		commands = []command.Command{{Body: command.Rollback{Replaces: active.Number}}}
 	case roll < 10:
-		others := []Command{
-			{Kind: Resume}, {Kind: Sweep, Records: 1}, {Kind: Wake, Key: []byte("0")}, {Kind: Job, JobID: fmt.Sprint(m.Index()), Name: "promote"},
+		others := []command.Command{
+			{Body: command.Resume{}}, {Body: command.Sweep{Records: 1}}, {Body: command.Wake{Key: []byte("0")}}, {Body: command.Job{JobID: fmt.Sprint(m.Index()), Name: "promote"}},
 		}
 		commands = append(commands, others[c.rng.IntN(len(others))])
 	default:
 		method := []string{"choose", "charge", "charge", "order"}[c.rng.IntN(4)]
 		for range 1 + c.rng.IntN(12) {
-			command := call(c.t, m, method, `{"key": "%d", "plan": %d, "parts": %d}`, c.rng.IntN(6), 1+c.rng.IntN(2), min(c.rng.IntN(6), 1))
-			command.By = fmt.Sprint("shop", c.rng.IntN(4))
-			commands = append(commands, command)
+			cmd := call(c.t, m, method, `{"key": "%d", "plan": %d, "parts": %d}`, c.rng.IntN(6), 1+c.rng.IntN(2), min(c.rng.IntN(6), 1))
+			cmd.By = fmt.Sprint("shop", c.rng.IntN(4))
+			commands = append(commands, cmd)
 		}
 	}
 	return commands, time
@@ -141,9 +125,10 @@ func TestNoCommandRunsAModuleThatWasNotNeededInTime(t *testing.T) {
 		for range 60 {
 			commands, time := c.next(m)
 			before, first := m.Catalog().Active(), commands[0]
-			isHeld := first.Kind == Rollback && before.Number >= compiledAt+rollbacksAhead
-			if first.Kind == Stage || isHeld || c.rng.IntN(20) == 0 {
-				compiled, compiledAt = append(keepInUse(m), first.Module), before.Number
+			isHeld := first.Kind() == command.KindRollback && before.Number >= compiledAt+lifecycle.RollbacksAhead
+			if first.Kind() == command.KindStage || isHeld || c.rng.IntN(20) == 0 {
+				stage, _ := first.Body.(command.Stage)
+				compiled, compiledAt = append(keepInUse(m), stage.Module), before.Number
 			}
 			if err := m.Apply(time, encodeAll(commands), nil); err != nil {
 				t.Fatalf("level %d, seed %d: %v\n%s", g.Level, g.Seed, err, describe(m.Catalog()))

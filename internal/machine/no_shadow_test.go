@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -24,7 +27,7 @@ func TestAnOldFlawThatATimerCopiesFromANewRowRollsNothingBack(t *testing.T) {
 	p.upgrade("c", "rises")
 	send("choose", 1)
 	send("order", 1)
-	if err := p.Apply(p.Time()+2*second, encodeAll([]Command{{Kind: Wake, Key: []byte("a")}}), nil); err != nil {
+	if err := p.Apply(p.Time()+2*second, encodeAll([]command.Command{{Body: command.Wake{Key: []byte("a")}}}), nil); err != nil {
 		t.Fatal(err)
 	}
 	send("charge", 101)
@@ -35,13 +38,13 @@ func TestAnOldFlawThatATimerCopiesFromANewRowRollsNothingBack(t *testing.T) {
 
 // firstLoads counts how often the machine asks for version 1, as it must for each batch that runs those rules.
 type firstLoads struct {
-	Loader
+	lifecycle.Loader
 	module protocol.Hash
 	count  int
 }
 
 func (l *firstLoads) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
-	l.count += int(flag(h == l.module))
+	l.count += int(codec.Flag(h == l.module))
 	return l.Loader.Load(h, wasm)
 }
 

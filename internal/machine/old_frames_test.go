@@ -3,6 +3,7 @@ package machine
 import (
 	"testing"
 
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -13,7 +14,7 @@ func TestAVersionWithWideFramesFailsOneCommand(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer m.Close()
-	if r := receiptOf(t, m, Command{Kind: Call, Method: "recurse"}); r.Reason != sandbox.StackOverflow {
+	if r := receiptOf(t, m, command.Command{Body: command.Call{Method: "recurse"}}); r.Reason != sandbox.StackOverflow {
 		t.Errorf("got %+v", r)
 	}
 }

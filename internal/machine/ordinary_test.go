@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // Real traffic has all of these all the time, beside a revoked name, a migration, a probation and a schedule.
@@ -12,22 +13,22 @@ func TestOrdinaryCommandsGetNoTurn(t *testing.T) {
 	const each = 20
 	m := start(t, Genesis{Voters: 1, Level: 3, Module: variant(t, "whole")}, Options{Workers: 4, Grain: 1})
 	defer m.Close()
-	named := func(c Command, kind, i int) Command {
+	named := func(c command.Command, kind, i int) command.Command {
 		binary.LittleEndian.PutUint32(c.ID[:], uint32(kind<<16|i))
 		c.Deadline = 60 * second
 		return c
 	}
-	add := func(key string, i, amount int) Command {
+	add := func(key string, i, amount int) command.Command {
 		return call(t, m, "add", `{"key": "%s%d", "amount": %d}`, key, i, amount)
 	}
 	for i := range each {
 		apply(t, m, named(add("old", i, 1), 1, i), add("gone", i, 1), add("left", i, 1))
 	}
-	apply(t, m, Command{Kind: Revoke, Name: "mallory", By: "operator"})
-	for i, c := range []Command{{Probation: protocol.UsualTerms}, {At: 3600 * second}} {
+	apply(t, m, command.Command{By: "operator", Body: command.Revoke{Name: "mallory"}})
+	for i, c := range []command.Activate{{Probation: protocol.UsualTerms}, {At: 3600 * second}} {
 		chunks := chunksOf(variant(t, []string{"tenths", "fixed"}[i]))
-		c.Kind, c.Module, c.Replaces = Activate, chunks[0].Module, uint32(1+i)
-		apply(t, m, append(chunks, Command{Kind: Ready, Module: c.Module, Voter: 1}, c)...)
+		c.Module, c.Replaces = moduleOf(chunks), uint32(1+i)
+		apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: c.Module, Voter: 1}}, command.Command{Body: c})...)
 	}
 
 	var commands [][]byte
@@ -35,10 +36,10 @@ func TestOrdinaryCommandsGetNoTurn(t *testing.T) {
 	for i := range each {
 		keyed, revoked, late := named(add("keyed", i, 1), 2, i), add("revoked", i, 1), named(add("late", i, 1), 3, i)
 		keyed.Life, keyed.Grace, revoked.By, late.Deadline = 300*second, true, "mallory", 0
-		for outcome, some := range [][]Command{
-			OK:       {add("new", i, 1), add("old", i, 1), call(t, m, "remove", `{"key": "gone%d"}`, i), {Kind: Ping}, keyed, named(add("old", i, 1), 1, i)},
+		for outcome, some := range [][]command.Command{
+			OK:       {add("new", i, 1), add("old", i, 1), call(t, m, "remove", `{"key": "gone%d"}`, i), {Body: command.Ping{}}, keyed, named(add("old", i, 1), 1, i)},
 			Declined: {add("poor", i, -1)},
-			Refused:  {revoked, {Kind: Call, Method: "unknown"}, named(add("reused", i, 1), 1, i)},
+			Refused:  {revoked, {Body: command.Call{Method: "unknown"}}, named(add("reused", i, 1), 1, i)},
 			Expired:  {late},
 		} {
 			for _, c := range some {
@@ -46,7 +47,7 @@ func TestOrdinaryCommandsGetNoTurn(t *testing.T) {
 			}
 		}
 		relayed := add("relayed", i, 1)
-		commands, want = append(commands, relayed.Append(AppendStamp(nil, "observer"))), append(want, OK)
+		commands, want = append(commands, relayed.Append(command.AppendStamp(nil, "observer"))), append(want, OK)
 	}
 	before := m.Turns()
 	err := m.Apply(second, commands, func(i int, r *Receipt) {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -16,13 +17,13 @@ import (
 
 // runPass takes an entry through the running pass, or stops it there.
 func (s *settler) runPass(key []byte, e *entry.Entry, done *settlement) (err error) {
-	u, fuel := s.step.upgrades, s.fuel
-	switch g := u.migration; {
+	c, fuel := s.step.catalog, s.fuel
+	switch g := c.Migration; {
 	case s.spent >= catchUpFuel:
 		done.stopped = errCatchingUp
-	case g.Kind == Dropping:
+	case g.Kind == lifecycle.Dropping:
 		e.DeleteRow(g.Dropped)
-	case g.Kind == RunningJob:
+	case g.Kind == lifecycle.RunningJob:
 		err = s.runJob(key, e, done)
 	default:
 		err = s.convert(key, e, done)
@@ -31,7 +32,7 @@ func (s *settler) runPass(key []byte, e *entry.Entry, done *settlement) (err err
 		s.converter.close()
 	}
 	// A conversion that fails makes no progress, so to count it could keep a call catching up for ever.
-	if done.stopped == nil && release.PassesCountAsCatchingUp.At(u.level) {
+	if done.stopped == nil && release.PassesCountAsCatchingUp.At(c.Level) {
 		s.spent += s.fuel - fuel
 	}
 	return err
@@ -39,19 +40,19 @@ func (s *settler) runPass(key []byte, e *entry.Entry, done *settlement) (err err
 
 // runJob skips an entry that has no row for the job, and marks one for which the job fails.
 func (s *settler) runJob(key []byte, e *entry.Entry, done *settlement) error {
-	u := s.step.upgrades
-	g, job := u.migration, u.registry.lastJob()
-	if _, found := e.Row(job.Table); !found || job.Stopped || job.Retry && !e.Skipped.Has(job.mark) {
+	c := s.step.catalog
+	g, job := c.Migration, c.RunningJob()
+	if _, found := e.Row(job.Table); !found || job.Stopped || job.Retry && !e.Skipped.Has(job.Mark) {
 		return nil
 	}
-	if g.state == awaitsRepair {
+	if c.RepairNeeded {
 		done.stopped = held(key, "job:"+job.Name)
 		return nil
 	}
-	if err := s.beginStep(&s.converter, e, u.place(g.began, g.StartedAt).version, g.Version); err != nil {
+	if err := s.beginStep(&s.converter, e, c.PassPlace(), g.Version); err != nil {
 		return err
 	}
-	position, _ := u.versions[g.Version-1].Description.Job(job.Name)
+	position, _ := c.Versions[g.Version-1].Description.Job(job.Name)
 	result, err := s.converter.instance.RunJob(position, key, job.Args, g.StartedAt, &s.step)
 	if errors.Is(err, sandbox.ErrBadArguments) {
 		result = sandbox.Result{Outcome: sandbox.Failed, Reason: protocol.BadArguments, Printed: []byte(err.Error())}
@@ -60,25 +61,25 @@ func (s *settler) runJob(key []byte, e *entry.Entry, done *settlement) error {
 	}
 	done.jobFailed = !s.endStep(e, &result, entry.Step{Kind: entry.JobStep, Key: key, Version: g.Version, Position: position, Time: g.StartedAt})
 	if !done.jobFailed {
-		e.Skipped = e.Skipped.Without(func(mark uint32) bool { return mark == job.mark })
-	} else if job.mark != 0 {
-		e.Skipped = e.Skipped.With(job.mark)
+		e.Skipped = e.Skipped.Without(func(mark uint32) bool { return mark == job.Mark })
+	} else if job.Mark != 0 {
+		e.Skipped = e.Skipped.With(job.Mark)
 	}
 	return nil
 }
 
 // convert converts all of an entry's rows whose layouts change, or none.
 func (s *settler) convert(key []byte, e *entry.Entry, done *settlement) error {
-	u := s.step.upgrades
-	g := u.migration
+	c := s.step.catalog
+	g := c.Migration
 	if !slices.ContainsFunc(e.Rows, func(r entry.Row) bool { return slices.Contains(g.Tables, r.Table) }) {
 		return nil
 	}
-	if g.state == awaitsRepair {
-		done.stopped = g.stuck(key, protocol.RepairNeeded, nil)
+	if c.RepairNeeded {
+		done.stopped = stuckIn(g, key, protocol.RepairNeeded, nil)
 		return nil
 	}
-	if err := s.beginStep(&s.converter, e, u.place(g.began, g.StartedAt).version, g.Version); err != nil {
+	if err := s.beginStep(&s.converter, e, c.PassPlace(), g.Version); err != nil {
 		return err
 	}
 	logged := len(s.log)
@@ -87,7 +88,7 @@ func (s *settler) convert(key []byte, e *entry.Entry, done *settlement) error {
 		return fmt.Errorf("converting record %q: %w", key, err)
 	}
 	if s.judge(&result); result.Outcome != sandbox.OK {
-		s.log, done.stopped = s.log[:logged], g.stuck(key, result.Reason, bytes.Clone(result.Printed))
+		s.log, done.stopped = s.log[:logged], stuckIn(g, key, result.Reason, bytes.Clone(result.Printed))
 		return nil
 	}
 	e.Set(&s.step.copy.Entry)
@@ -96,11 +97,11 @@ func (s *settler) convert(key []byte, e *entry.Entry, done *settlement) error {
 
 // convertRows converts the step's copy, up to the first row that fails.
 func (s *settler) convertRows(key []byte) (result sandbox.Result, err error) {
-	u, e := s.step.upgrades, &s.step.copy.Entry
-	g := u.migration
-	g.keepRows(e)
+	c, e := s.step.catalog, &s.step.copy.Entry
+	g := c.Migration
+	keepRows(g, e)
 	s.step.converting = g.Tables
-	for position, id := range s.step.binding.tables {
+	for position, id := range s.step.binding.Tables {
 		old, found := e.Row(id)
 		if !found || !slices.Contains(g.Tables, id) {
 			continue
@@ -115,6 +116,6 @@ func (s *settler) convertRows(key []byte) (result sandbox.Result, err error) {
 			s.step.events = s.step.events[:0]
 		}
 	}
-	u.shedKept(e)
+	shedKept(c, e)
 	return result, nil
 }

@@ -3,6 +3,8 @@ package machine
 import (
 	"slices"
 	"testing"
+
+	"example.com/rulebook/internal/machine/command"
 )
 
 // One conflict teaches the machine that a transfer's second argument is a key. From then on, transfers join groups.
@@ -10,11 +12,11 @@ func TestGroupsFollowEveryKeyOfATransfer(t *testing.T) {
 	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{Workers: 2, Grain: 1})
 	defer m.Close()
 	var commands [][]byte
-	for _, c := range []Command{
+	for _, c := range []command.Command{
 		call(t, m, "add", `{"key": "a", "amount": 5}`),
 		call(t, m, "add", `{"key": "b", "amount": 5}`),
 		call(t, m, "add", `{"key": "c", "amount": 5}`),
-		{Kind: Ping},
+		{Body: command.Ping{}},
 		call(t, m, "move", `{"from": "c", "to": "a", "amount": 1}`),
 		call(t, m, "get", `{"key": "a"}`),
 	} {

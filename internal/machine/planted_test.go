@@ -16,7 +16,7 @@ func TestSettlingCatchesPlantedMistakes(t *testing.T) {
 	for _, m := range mistakes {
 		t.Run(m.name, func(t *testing.T) {
 			dir := t.TempDir()
-			planted, overlay := filepath.Join(dir, m.file), filepath.Join(dir, "overlay.json")
+			planted, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
 			replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{m.file: planted}})
 			if err := errors.Join(os.WriteFile(planted, []byte(m.plant(t)), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
 				t.Fatal(err)

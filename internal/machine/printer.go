@@ -6,17 +6,18 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/schema"
 )
 
 // A Printer writes entries as JSON, on one goroutine.
 type Printer struct {
-	catalog *Catalog
+	catalog *lifecycle.Catalog
 	readers map[*schema.Type]*schema.Record
 }
 
 // NewPrinter returns one for the entries of a catalog.
-func NewPrinter(c *Catalog) *Printer { return &Printer{c, map[*schema.Type]*schema.Record{}} }
+func NewPrinter(c *lifecycle.Catalog) *Printer { return &Printer{c, map[*schema.Type]*schema.Record{}} }
 
 // AppendEntry takes an entry and its layout number, and appends to an object that has some field already.
 // It adds "record", which is null if the entry has no such row, and "tables" and "timers" unless they would be empty.

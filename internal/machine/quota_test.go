@@ -5,21 +5,26 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 )
 
 func TestTheLargestQuotasDependOnTheLevel(t *testing.T) {
-	for level, most := range map[int]Quotas{3: {24 << 30, 12 << 30, 12 << 30}, 4: {256 << 30, 128 << 30, 128 << 30}} {
+	quotas := func(records, receipts int64) settings.Quotas {
+		return settings.Quotas{Records: records, Receipts: receipts, LongReceipts: receipts}
+	}
+	for level, most := range map[int]settings.Quotas{3: quotas(24<<30, 12<<30), 4: quotas(256<<30, 128<<30)} {
 		genesis := Genesis{Voters: 1, Level: level, Module: variant(t, "whole")}
 		m := start(t, genesis, Options{})
-		set := func(q Quotas) (reason string) {
-			c := Command{Kind: SetQuotas, Quotas: q}
+		set := func(q settings.Quotas) (reason string) {
+			c := command.Command{Body: command.SetQuotas{Quotas: q}}
 			if err := m.Apply(0, [][]byte{c.Append(nil)}, func(_ int, r *Receipt) { reason = r.Reason }); err != nil {
 				t.Fatal(err)
 			}
 			return reason
 		}
 		set(most)
-		for _, q := range []Quotas{{Records: most.Records + 1}, {Receipts: most.Receipts + 1}, {LongReceipts: most.LongReceipts + 1}} {
+		for _, q := range []settings.Quotas{{Records: most.Records + 1}, {Receipts: most.Receipts + 1}, {LongReceipts: most.LongReceipts + 1}} {
 			if reason := set(q); reason != protocol.BadQuota {
 				t.Errorf("at level %d, %+v got %q", level, q, reason)
 			}

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 )
 
@@ -19,23 +21,23 @@ func (a *author) meddle(n int) {
 		c := a.calls[len(a.calls)-1-a.IntN(min(len(a.calls), 20))]
 		switch a.IntN(20) {
 		case 0, 1, 2:
-			c.ID, c.Deadline, c.Life, c.Grace = ID{1, byte(a.IntN(50))}, a.now+5*second, []int64{1, 30, 400}[a.IntN(3)]*second, a.IntN(4) > 0
+			c.ID, c.Deadline, c.Life, c.Grace = command.ID{1, byte(a.IntN(50))}, a.now+5*second, []int64{1, 30, 400}[a.IntN(3)]*second, a.IntN(4) > 0
 			a.calls = append(a.calls, c)
 			a.apply(c)
 		case 3, 4:
 			c.By = []string{"shop", "bank", protocol.NoRelays}[a.IntN(3)]
-			a.applyEncoded(c.Append(AppendStamp(nil, "observer")))
+			a.applyEncoded(c.Append(command.AppendStamp(nil, "observer")))
 		case 5:
-			a.apply(Command{Kind: SetRelays, Relays: [][]string{{"*"}, {"*", "shop"}, {"shop:add", "*:get"}, {protocol.NoRelays}}[a.IntN(4)]})
+			a.apply(command.Command{Body: command.SetRelays{Relays: [][]string{{"*"}, {"*", "shop"}, {"shop:add", "*:get"}, {protocol.NoRelays}}[a.IntN(4)]}})
 		case 6: // from too little for any conversion, to plenty
 			quota := a.m.Catalog().Limits.StateBytes
-			a.apply(Command{Kind: SetQuotas, Quotas: Quotas{Records: (quota-a.m.room())*[]int64{85, 89, 100, 200}[a.IntN(4)]/100 + 1}})
+			a.apply(command.Command{Body: command.SetQuotas{Quotas: settings.Quotas{Records: (quota-a.m.room())*[]int64{85, 89, 100, 200}[a.IntN(4)]/100 + 1}}})
 		case 7:
-			a.apply(Command{Kind: Resume})
+			a.apply(command.Command{Body: command.Resume{}})
 		case 8, 9:
 			if g := a.m.Catalog().Migration; g != nil && len(g.StuckKeys) > 1 {
 				method := []string{"get", "set", "remove"}[a.IntN(3)]
-				a.apply(Command{Kind: Call, Method: method, Args: arguments(a.t, a.m, method, fmt.Sprintf(`{"key": %q}`, g.StuckKeys[0]))})
+				a.apply(command.Command{Body: command.Call{Method: method, Args: arguments(a.t, a.m, method, fmt.Sprintf(`{"key": %q}`, g.StuckKeys[0]))}})
 			}
 		}
 	}
@@ -50,15 +52,19 @@ func composeRaise(t *testing.T, seed uint64, level uint32, after int) []moment {
 		func() { a.busy(300); a.meddle(100) },
 		func() { a.upgrade("dearer", false); a.meddle(100) },
 		func() {
-			a.activate("dearer", Command{Probation: protocol.Terms{Window: 1000, Allowed: 8}})
+			a.activate("dearer", command.Activate{Probation: protocol.Terms{Window: 1000, Allowed: 8}})
 			a.meddle(150)
 		},
 		func() { a.upgrade("tenths", false); a.meddle(15) },
-		func() { a.apply(Command{Kind: SetQuotas, Quotas: Quotas{Records: 1}}); a.busy(100); a.meddle(200) },
-		func() { a.activate("fixed", Command{Repair: true, At: a.now + 2*second}); a.meddle(100) },
+		func() {
+			a.apply(command.Command{Body: command.SetQuotas{Quotas: settings.Quotas{Records: 1}}})
+			a.busy(100)
+			a.meddle(200)
+		},
+		func() { a.activate("fixed", command.Activate{Repair: true, At: a.now + 2*second}); a.meddle(100) },
 	} {
 		if i == after {
-			a.apply(Command{Kind: RaiseLevel, Level: level})
+			a.apply(command.Command{Body: command.RaiseLevel{Level: level}})
 		}
 		stage()
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/release"
 )
@@ -25,7 +27,7 @@ const (
 // No sequence keeps over half of the room. The caller that holds most gives way first, with its sequence that has been idle longest.
 type recall struct {
 	room, used int // bytes
-	byID       map[ID]*list.Element
+	byID       map[command.ID]*list.Element
 	owners     []*recallOwner
 }
 
@@ -37,7 +39,7 @@ type recallOwner struct {
 
 // A recollection is the answers of consecutive calls. Each has its index, its other fields, and a hash of those and of the call.
 type recollection struct {
-	id      ID
+	id      command.ID
 	owner   *recallOwner
 	last    uint64 // the number of the last call
 	answers [][]byte
@@ -45,23 +47,23 @@ type recollection struct {
 }
 
 // note remembers the answer to a call that has just had its turn.
-func (c *recall) note(id ID, number, fingerprint uint64, r *Receipt) {
+func (c *recall) note(id command.ID, number, fingerprint uint64, r *Receipt) {
 	if c.room == 0 {
 		return
 	}
 	const numbers = 48 // bytes, at most
-	e := encoder(binary.LittleEndian.AppendUint64(make([]byte, 0, numbers+len(r.Reason)+len(r.Detail)+len(r.Reply)), r.Index))
-	e.uint64(uint64(r.Version))
-	e.int64(r.Time)
-	e.int64(r.KeptUntil)
-	e.uint64(uint64(r.Outcome))
-	e.string(r.Reason)
-	e.string(r.Detail)
+	e := codec.Encoder(binary.LittleEndian.AppendUint64(make([]byte, 0, numbers+len(r.Reason)+len(r.Detail)+len(r.Reply)), r.Index))
+	e.Uint64(uint64(r.Version))
+	e.Int64(r.Time)
+	e.Int64(r.KeptUntil)
+	e.Uint64(uint64(r.Outcome))
+	e.String(r.Reason)
+	e.String(r.Detail)
 	e = append(e, r.Reply...)
 	c.add(id, number, binary.LittleEndian.AppendUint64(e, xxh3.HashSeed(e, fingerprint+number)))
 }
 
-func (c *recall) add(id ID, number uint64, answer []byte) {
+func (c *recall) add(id command.ID, number uint64, answer []byte) {
 	element := c.byID[id]
 	if element != nil && element.Value.(*recollection).last+1 != number { // it has expired, and begins again
 		c.forget(element)
@@ -83,7 +85,7 @@ func (c *recall) add(id ID, number uint64, answer []byte) {
 	}
 }
 
-func (c *recall) begin(id ID) *list.Element {
+func (c *recall) begin(id command.ID) *list.Element {
 	prefix := [kept.OwnerBytes]byte(id[:])
 	at := slices.IndexFunc(c.owners, func(o *recallOwner) bool { return o.prefix == prefix })
 	if at < 0 {
@@ -120,7 +122,7 @@ func (c *recall) all(yield func(*recollection) bool) {
 // recollections returns copies of those that a snapshot carries.
 func (m *Machine) recollections() (copies []recollection) {
 	for q := range m.recall.all {
-		if release.AnswersOutlastSnapshots.At(m.upgrades.level) && m.receipts.Sequence(q.id).Ran > 0 {
+		if release.AnswersOutlastSnapshots.At(m.catalog.Level) && m.receipts.Sequence(q.id).Ran > 0 {
 			copies = append(copies, recollection{id: q.id, last: q.last, answers: slices.Clone(q.answers)})
 		}
 	}
@@ -128,9 +130,9 @@ func (m *Machine) recollections() (copies []recollection) {
 }
 
 func (q *recollection) encode() []byte {
-	var e encoder
-	e.id(q.id)
-	e.uint64(q.last - uint64(len(q.answers)))
+	var e codec.Encoder
+	e.ID(q.id)
+	e.Uint64(q.last - uint64(len(q.answers)))
 	for _, answer := range q.answers {
 		e = appendBlock(e, answer)
 	}
@@ -140,19 +142,19 @@ func (q *recollection) encode() []byte {
 // load adds what encode wrote. Each answer is checked when it is asked for.
 func (c *recall) load(b []byte) (ok bool) {
 	const leastBytes = 16 // an index and a hash
-	d := decoder{rest: b}
-	for id, number := d.id(), d.uint64(); len(d.rest) > 0 && !d.bad; {
-		answer := d.bytes()
-		if d.require(len(answer) >= leastBytes); !d.bad && c.room > 0 {
+	d := codec.Decoder{Rest: b}
+	for id, number := d.ID(), d.Uint64(); len(d.Rest) > 0 && !d.Bad; {
+		answer := d.Bytes()
+		if d.Require(len(answer) >= leastBytes); !d.Bad && c.room > 0 {
 			number++
 			c.add(id, number, slices.Clone(answer))
 		}
 	}
-	return !d.bad
+	return !d.Bad
 }
 
 // find returns the answer to a call, or nil. Another call with that number fails the hash, and so does spoilt memory.
-func (c *recall) find(id ID, number, fingerprint uint64) *Receipt {
+func (c *recall) find(id command.ID, number, fingerprint uint64) *Receipt {
 	element := c.byID[id]
 	if element == nil {
 		return nil
@@ -166,12 +168,12 @@ func (c *recall) find(id ID, number, fingerprint uint64) *Receipt {
 	if xxh3.HashSeed(fields, fingerprint+number) != binary.LittleEndian.Uint64(hash) {
 		return nil
 	}
-	d := decoder{rest: fields[8:]}
+	d := codec.Decoder{Rest: fields[8:]}
 	r := &Receipt{
-		Index: binary.LittleEndian.Uint64(fields), Version: d.uint32(), Time: d.int64(), KeptUntil: d.int64(),
-		Outcome: Outcome(d.uint64()), Reason: d.string(), Detail: d.string(),
+		Index: binary.LittleEndian.Uint64(fields), Version: d.Uint32(), Time: d.Int64(), KeptUntil: d.Int64(),
+		Outcome: Outcome(d.Uint64()), Reason: d.String(), Detail: d.String(),
 	}
-	r.Reply = d.rest
+	r.Reply = d.Rest
 	return r
 }
 

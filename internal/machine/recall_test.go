@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 )
 
 // toldOf applies a command without settling it, and returns what its sender is told.
-func toldOf(t *testing.T, m *Machine, time int64, c Command) (told Receipt) {
+func toldOf(t *testing.T, m *Machine, time int64, c command.Command) (told Receipt) {
 	t.Helper()
 	err := m.Apply(time, [][]byte{c.Append(nil)}, func(_ int, r *Receipt) {
 		if first := m.Recalled(); first != nil {
@@ -25,8 +26,8 @@ func toldOf(t *testing.T, m *Machine, time int64, c Command) (told Receipt) {
 	return told
 }
 
-func numbered(c Command, id byte, number uint64) Command {
-	c.ID, c.Sequence, c.Deadline = ID{id}, number, 1e6*second
+func numbered(c command.Command, id byte, number uint64) command.Command {
+	c.ID, c.Sequence, c.Deadline = command.ID{id}, number, 1e6*second
 	return c
 }
 
@@ -35,7 +36,7 @@ func TestOnlyACopyFromItsSenderGetsASequencesAnswer(t *testing.T) {
 	m, forgetful := start(t, genesis, Options{RecallBytes: 1 << 20}), start(t, genesis, Options{})
 	defer m.Close()
 	defer forgetful.Close()
-	ask := func(c Command) Receipt {
+	ask := func(c command.Command) Receipt {
 		toldOf(t, forgetful, 0, c)
 		return toldOf(t, m, 0, c)
 	}
@@ -48,7 +49,7 @@ func TestOnlyACopyFromItsSenderGetsASequencesAnswer(t *testing.T) {
 		t.Errorf("the copies got %+v and %+v, after %+v and %+v", a, d, added, declined)
 	}
 	m.recall.owners[0].byUse.Front().Value.(*recollection).answers[0][9] ^= 1
-	for name, c := range map[string]Command{"another call": numbered(add, 1, 2), "another name": stranger, "spoilt memory": add} {
+	for name, c := range map[string]command.Command{"another call": numbered(add, 1, 2), "another name": stranger, "spoilt memory": add} {
 		if r := ask(c); r.Reason != protocol.OutOfSequence {
 			t.Errorf("%s got %+v", name, r)
 		}

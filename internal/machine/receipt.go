@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/refusal"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -79,4 +80,14 @@ func (h *Halt) Unwrap() error { return h.Cause }
 // Damaged reports whether the trouble lies in this copy of the state, so that a sound copy would get past it.
 func (h *Halt) Damaged() bool {
 	return errors.Is(h.Cause, sandbox.ErrDamagedRecord) || errors.Is(h.Cause, sandbox.ErrDamagedModule)
+}
+
+// answer makes the receipt a refusal if err is one. It returns any other error, which is the host's trouble.
+func (r *Receipt) answer(err error) error {
+	refused, ok := errors.AsType[*refusal.Error](err)
+	if !ok {
+		return err
+	}
+	r.Outcome, r.Reason, r.Detail, r.Retryable = Refused, refused.Reason, refused.Detail, refused.Retryable
+	return nil
 }

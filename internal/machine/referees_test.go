@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/release"
 )
 
@@ -42,11 +45,11 @@ func TestAProbationBlamesTheVersionThatBroughtAFlaw(t *testing.T) {
 				continue
 			}
 			chunks := chunksOf(variant(t, word))
-			activate := Command{Kind: Activate, Module: chunks[0].Module, Replaces: m.Catalog().Active().Number, Repair: rest == "repair"}
+			activate := command.Activate{Module: moduleOf(chunks), Replaces: m.Catalog().Active().Number, Repair: rest == "repair"}
 			if rest != "unwatched" {
-				activate.Probation, activate.Rises = protocol.UsualTerms, UsualRises(protocol.UsualTerms, "")
+				activate.Probation, activate.Rises = protocol.UsualTerms, outcomes.UsualRises(protocol.UsualTerms, "")
 			}
-			apply(t, m, append(chunks, Command{Kind: Ready, Module: activate.Module, Voter: 1}, activate)...)
+			apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: activate.Module, Voter: 1}}, command.Command{Body: activate})...)
 		}
 		var trail []string
 		for _, v := range m.Catalog().Versions {
@@ -88,14 +91,14 @@ func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
 				continue
 			}
 			chunks := chunksOf(bytes.Replace(wasm, []byte("variant=_"), []byte("variant="+step), 1))
-			activate := Command{Kind: Activate, Module: chunks[0].Module, Replaces: m.Catalog().Active().Number, Probation: protocol.UsualTerms}
-			apply(t, m, append(chunks, Command{Kind: Ready, Module: activate.Module, Voter: 1}, activate)...)
+			activate := command.Activate{Module: moduleOf(chunks), Replaces: m.Catalog().Active().Number, Probation: protocol.UsualTerms}
+			apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: activate.Module, Voter: 1}}, command.Command{Body: activate})...)
 		}
 		saved, version := save(t, m.Snapshot()), m.Catalog().Active().Number
 		m.Close()
 		m = restore(t, saved, m.options)
 		defer m.Close()
-		charges := slices.Repeat([]Command{call(t, m, "charge", `{"key": "a", "parts": %d}`, c.parts)}, 101)
+		charges := slices.Repeat([]command.Command{call(t, m, "charge", `{"key": "a", "parts": %d}`, c.parts)}, 101)
 		if err := m.Apply(0, encodeAll(charges), func(_ int, r *Receipt) {
 			if r.Outcome != Failed {
 				t.Errorf("%s: got %+v", name, r)
@@ -110,20 +113,25 @@ func TestAProbationExcusesBadInputButNoSpoiltRecord(t *testing.T) {
 }
 
 func TestOnlyACommandThatSaysSoVoidsASchedule(t *testing.T) {
-	for _, kind := range []Kind{Activate, Rollback} {
+	for _, kind := range []command.Kind{command.KindActivate, command.KindRollback} {
 		m := startAt(t, release.Highest)
 		stage := func(name string) protocol.Hash {
 			chunks := chunksOf(variant(t, name))
-			apply(t, m, append(chunks, Command{Kind: Ready, Module: chunks[0].Module, Voter: 1})...)
-			return chunks[0].Module
+			apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: moduleOf(chunks), Voter: 1}})...)
+			return moduleOf(chunks)
 		}
-		apply(t, m, Command{Kind: Activate, Module: stage("dearer"), Replaces: 1}, Command{Kind: Activate, Module: stage("fee"), Replaces: 2, At: m.Time() + 3600e9})
-		c := Command{Kind: kind, Module: stage("signed"), Replaces: 2}
-		if r := receiptOf(t, m, c); r.Reason != protocol.ScheduleVoided {
+		apply(t, m, command.Command{Body: command.Activate{Module: stage("dearer"), Replaces: 1}}, command.Command{Body: command.Activate{Module: stage("fee"), Replaces: 2, At: m.Time() + 3600e9}})
+		signed := stage("signed")
+		c := func(force bool) command.Command {
+			if kind == command.KindRollback {
+				return command.Command{Body: command.Rollback{Replaces: 2, VoidsSchedule: force}}
+			}
+			return command.Command{Body: command.Activate{Module: signed, Replaces: 2, VoidsSchedule: force}}
+		}
+		if r := receiptOf(t, m, c(false)); r.Reason != protocol.ScheduleVoided {
 			t.Errorf("%v got %+v", kind, r)
 		}
-		c.VoidsSchedule = true
-		if r := receiptOf(t, m, c); r.Outcome != OK || m.Catalog().Active().Number != 3 {
+		if r := receiptOf(t, m, c(true)); r.Outcome != OK || m.Catalog().Active().Number != 3 {
 			t.Errorf("by force, %v got %+v", kind, r)
 		}
 	}
@@ -131,8 +139,8 @@ func TestOnlyACommandThatSaysSoVoidsASchedule(t *testing.T) {
 
 func TestAnActivationWaitsForAWithdrawnVote(t *testing.T) {
 	m, chunks := startAt(t, release.Highest), chunksOf(variant(t, "dearer"))
-	apply(t, m, append(chunks, Command{Kind: Ready, Module: chunks[0].Module, Voter: 1, Incapable: true, Refusal: Withdrawn.Refusal})...)
-	if r := receiptOf(t, m, Command{Kind: Activate, Module: chunks[0].Module, Replaces: 1}); r.Reason != protocol.NotReady || !r.Retryable {
+	apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: moduleOf(chunks), Voter: 1, Incapable: true, Refusal: lifecycle.Withdrawn.Refusal}})...)
+	if r := receiptOf(t, m, command.Command{Body: command.Activate{Module: moduleOf(chunks), Replaces: 1}}); r.Reason != protocol.NotReady || !r.Retryable {
 		t.Errorf("got %+v", r)
 	}
 }

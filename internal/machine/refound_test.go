@@ -4,23 +4,24 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // A schedule that is due takes effect at a restored cluster's first command, though its voters have yet to vote.
 func TestARefoundedClusterKeepsItsSchedule(t *testing.T) {
 	m := startBank(t)
 	scheduled, other := chunksOf(variant(t, "dearer")), chunksOf(variant(t, "fee"))
-	apply(t, m, append(other, Command{Kind: Ready, Module: other[0].Module, Voter: 1})...)
-	hash := scheduled[0].Module
-	apply(t, m, append(scheduled, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second})...)
+	apply(t, m, append(other, command.Command{Body: command.Ready{Module: moduleOf(other), Voter: 1}})...)
+	hash := moduleOf(scheduled)
+	apply(t, m, append(scheduled, command.Command{Body: command.Ready{Module: hash, Voter: 1}}, command.Command{Body: command.Activate{Module: hash, Replaces: 1, At: second}})...)
 	if err := m.Refound(3); err != nil {
 		t.Fatal(err)
 	}
 	var version uint32
-	if err := m.Apply(second, [][]byte{(&Command{Kind: Ping}).Append(nil)}, func(_ int, r *Receipt) { version = r.Version }); err != nil || version != 2 {
+	if err := m.Apply(second, [][]byte{command.Encode(command.Ping{})}, func(_ int, r *Receipt) { version = r.Version }); err != nil || version != 2 {
 		t.Errorf("the first command ran under version %d, with %v; the schedule is %+v", version, err, m.Catalog().Schedule)
 	}
-	if votes := m.Catalog().Find(other[0].Module).Votes; votes[0].Cast() {
+	if votes := m.Catalog().Find(moduleOf(other)).Votes; votes[0].Cast() {
 		t.Errorf("a module that is not scheduled has the votes %+v", votes)
 	}
 }
@@ -29,14 +30,14 @@ func TestARefoundedClusterKeepsItsSchedule(t *testing.T) {
 func TestARefoundedClusterKeepsARefusal(t *testing.T) {
 	for _, incapable := range []bool{false, true} {
 		m, chunks := startBank(t), chunksOf(variant(t, "dearer"))
-		hash := chunks[0].Module
-		apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second})...)
-		apply(t, m, Command{Kind: Ready, Module: hash, Voter: 1, Refusal: "not with this binary", Incapable: incapable})
+		hash := moduleOf(chunks)
+		apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: hash, Voter: 1}}, command.Command{Body: command.Activate{Module: hash, Replaces: 1, At: second}})...)
+		apply(t, m, command.Command{Body: command.Ready{Module: hash, Voter: 1, Refusal: "not with this binary", Incapable: incapable}})
 		m.options.Loader = &loader{map[protocol.Hash]bool{hash: true}}
 		if err := m.Refound(3); err != nil {
 			t.Fatal(err)
 		}
-		if err := m.Apply(second, [][]byte{(&Command{Kind: Ping}).Append(nil)}, nil); err != nil || m.Catalog().Schedule.Pending() {
+		if err := m.Apply(second, [][]byte{command.Encode(command.Ping{})}, nil); err != nil || m.Catalog().Schedule.Pending() {
 			t.Errorf("the first command met %v, and the schedule is %+v", err, m.Catalog().Schedule)
 		}
 	}
@@ -45,8 +46,8 @@ func TestARefoundedClusterKeepsARefusal(t *testing.T) {
 // A change of layout that has waited for a migration is due as soon as that ends, which is just the state that a restore to before it takes.
 func TestARestoreCancelsAScheduleThatIsDue(t *testing.T) {
 	m, chunks := startBank(t), chunksOf(variant(t, "dearer"))
-	hash := chunks[0].Module
-	apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second})...)
+	hash := moduleOf(chunks)
+	apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: hash, Voter: 1}}, command.Command{Body: command.Activate{Module: hash, Replaces: 1, At: second}})...)
 	m.time = second
 	if !m.Catalog().Due(m.Time()) {
 		t.Fatal("the schedule should be due")
@@ -59,8 +60,8 @@ func TestARestoreCancelsAScheduleThatIsDue(t *testing.T) {
 // The next index was another command's in the old cluster, and its readers must learn that they have lost that one.
 func TestARestoreTakesNoIndexToCancelASchedule(t *testing.T) {
 	m, chunks := startBank(t), chunksOf(variant(t, "dearer"))
-	hash := chunks[0].Module
-	apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second})...)
+	hash := moduleOf(chunks)
+	apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: hash, Voter: 1}}, command.Command{Body: command.Activate{Module: hash, Replaces: 1, At: second}})...)
 	before := m.Index()
 	if m.Unschedule(); m.Index() != before {
 		t.Errorf("it went from index %d to %d", before, m.Index())

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
@@ -17,16 +19,16 @@ func TestIDsAndStampsAreBounded(t *testing.T) {
 		restamps       uint32
 		want           string
 	}{
-		"room for the kept table": {tables: mostIDs - 4, timers: mostIDs - 2, restamps: mostStamp - 2},
-		"too many tables":         {tables: mostIDs - 3, want: protocol.TooLarge},
-		"too many timers":         {timers: mostIDs - 1, want: protocol.TooLarge},
-		"too high a stamp":        {restamps: mostStamp - 1, want: protocol.TooLarge},
+		"room for the kept table": {tables: lifecycle.MostIDs - 4, timers: lifecycle.MostIDs - 2, restamps: lifecycle.MostStamp - 2},
+		"too many tables":         {tables: lifecycle.MostIDs - 3, want: protocol.TooLarge},
+		"too many timers":         {timers: lifecycle.MostIDs - 1, want: protocol.TooLarge},
+		"too high a stamp":        {restamps: lifecycle.MostStamp - 1, want: protocol.TooLarge},
 	} {
 		g := plotGenesis(t)
 		g.Module = stepsModule(t, "c11t") // with three tables and one timer
 		m := start(t, g, Options{})
 		defer m.Close()
-		u, r, first := *m.upgrades, *m.upgrades.registry, *m.upgrades.active()
+		u, r, first := *m.catalog, *m.catalog.Registry, *m.catalog.Active()
 		d := *first.Description
 		for i := range c.tables {
 			d.Tables = append(d.Tables[:len(d.Tables):len(d.Tables)], schema.Table{Name: fmt.Sprint(i), Layout: 1})
@@ -34,10 +36,10 @@ func TestIDsAndStampsAreBounded(t *testing.T) {
 		for i := range c.timers {
 			d.Timers = append(d.Timers[:len(d.Timers):len(d.Timers)], schema.Timer{Name: fmt.Sprint(i), Table: schema.RecordTable})
 		}
-		first.Description, r.restamps = &d, c.restamps
-		u.versions = []Version{first}
-		u.setRegistry(r)
-		m.publish(u)
+		first.Description, r.Restamps = &d, c.restamps
+		u.Versions = []lifecycle.Version{first}
+		u.Registry = &r
+		m.catalog = u.WithTimersPaused(false) // which derives the registry anew
 		apply(t, m, commandsFor(t, m, words{"open", "a"})...)
 
 		commands := commandsFor(t, m, words{"upgrade", "a21", "keep-old"})
@@ -53,7 +55,7 @@ func TestATableHasTheLayoutOfItsEntry(t *testing.T) {
 	defer m.Close()
 	apply(t, m, call(t, m, "add", `{"key": "a"}`))
 	upgrade(t, m, variant(t, "tenths"))
-	for layout, v := range map[uint32]Version{1: m.Catalog().Versions[0], 2: m.Catalog().Versions[1]} {
+	for layout, v := range map[uint32]lifecycle.Version{1: m.Catalog().Versions[0], 2: m.Catalog().Versions[1]} {
 		if got := m.Catalog().TableIn(layout, entry.Records); got.Layout != layout || schema.SameRecord(got.Row, v.Description.Record) != nil {
 			t.Errorf("in an entry of layout %d, the records have layout %d and the type %v", layout, got.Layout, got.Row)
 		}
@@ -99,10 +101,10 @@ func TestARestartBeforeTheRaiseChangesNoRegistry(t *testing.T) {
 	}
 	restarted := restore(t, save(t, m.Snapshot()), Options{Loader: new(loader)})
 	defer restarted.Close()
-	for _, c := range []Command{{Kind: RaiseLevel, Level: uint32(release.Entries)}, {Kind: Sweep}} {
+	for _, c := range []command.Command{{Body: command.RaiseLevel{Level: uint32(release.Entries)}}, {Body: command.Sweep{}}} {
 		apply(t, m, c)
 		if apply(t, restarted, c); observe(m) != observe(restarted) {
-			t.Fatalf("after a %v command, the two are\n%+v\n%+v", c.Kind, observe(m), observe(restarted))
+			t.Fatalf("after a %v command, the two are\n%+v\n%+v", c.Kind(), observe(m), observe(restarted))
 		}
 	}
 }

@@ -8,29 +8,20 @@ import (
 
 // This file has what only a rehearsal asks of a Settler.
 
-// Unscheduled returns the catalog as it would be if no upgrade were scheduled. One that awaits votes would stop a Settler at its time.
-func (c *Catalog) Unscheduled() *Catalog {
-	var m Machine
-	u := *c.upgrades
-	u.schedule = nil
-	m.publish(u)
-	return m.Catalog()
-}
-
 // PrepareCalls starts the instance that Call needs, so that the first takes no longer than the others.
 func (s *Settler) PrepareCalls() error {
 	w := &s.worker
-	return w.rules.open(w.m, w.upgrades, w.upgrades.active().Number)
+	return w.rules.open(w.m, w.catalog, w.catalog.Active().Number)
 }
 
 // PrepareSteps does the same for the running pass, and for the active version's timers.
 func (s *Settler) PrepareSteps() (err error) {
-	w, u := &s.worker, s.worker.upgrades
-	if g := u.migration; g != nil {
-		err = w.converter.open(w.m, u, g.Version)
+	w, c := &s.worker, s.worker.catalog
+	if g := c.Migration; g != nil {
+		err = w.converter.open(w.m, c, g.Version)
 	}
-	if active := u.active(); err == nil && len(active.Description.Timers) > 0 {
-		err = w.timerRunner(active.Module).open(w.m, u, active.Number)
+	if active := c.Active(); err == nil && len(active.Description.Timers) > 0 {
+		err = w.timerRunner(active.Module).open(w.m, c, active.Number)
 	}
 	return err
 }
@@ -38,16 +29,16 @@ func (s *Settler) PrepareSteps() (err error) {
 // SettleUpToPass runs only the timers that come before the running pass, on a copy of an entry that awaits it.
 // It returns a record that is the caller's to keep, and has no key if they have deleted the entry.
 func (s *Settler) SettleUpToPass(stored table.Record) (_ table.Record, fuel int64, err error) {
-	w, u := &s.worker, s.worker.upgrades
-	if !u.awaitsPass(stored.Layout) {
+	w, c := &s.worker, s.worker.catalog
+	if !c.AwaitsPass(stored.Layout) {
 		return stored, 0, nil
 	}
-	if err := u.registry.Decode(&s.entry, stored); err != nil {
+	if err := c.Decode(&s.entry, stored); err != nil {
 		return stored, 0, err
 	}
-	w.begin(u)
-	done := settlement{stamp: u.registry.Stamp - 1}
-	if err := w.runTimers(stored.Key, &s.entry, u.passStart(), &done); err != nil || !done.changed {
+	w.begin(c)
+	done := settlement{stamp: c.Stamp - 1}
+	if err := w.runTimers(stored.Key, &s.entry, c.PassStart(), &done); err != nil || !done.changed {
 		return stored, 0, err
 	}
 	if s.entry.Empty() {
@@ -69,7 +60,7 @@ type watched struct {
 }
 
 func (w *watched) Put(key, value []byte) error {
-	if w.keyFits(key) && int64(len(value)) <= w.upgrades.limits.RecordBytes {
+	if w.keyFits(key) && int64(len(value)) <= w.catalog.Limits.RecordBytes {
 		w.hear(key, value)
 	}
 	return w.transaction.Put(key, value)

@@ -18,7 +18,7 @@ func (w *worker) fitSteps(o *order, overlay *table.Overlay, room int64) error {
 		return nil
 	}
 	catchingUp := tx.outcome == Refused && tx.reason == protocol.CatchingUp
-	if !release.AnswersRestOnStoredSteps.At(tx.upgrades.level) {
+	if !release.AnswersRestOnStoredSteps.At(tx.catalog.Level) {
 		tx.dropSteps(func(r *touched) bool { return !r.written || tx.outcome != OK })
 		if !tx.wake && !catchingUp && tx.stepsFit(room) {
 			return nil
@@ -32,7 +32,7 @@ func (w *worker) fitSteps(o *order, overlay *table.Overlay, room int64) error {
 		}
 	}
 	*tx.execution = execution{wake: tx.wake, steps: tx.steps}
-	tx.refuseForNow(protocol.StateFull, "%s", tx.upgrades.whyOverdrawn())
+	tx.refuseForNow(protocol.StateFull, "%s", tx.catalog.WhyOverdrawn())
 	tx.dropSteps(func(*touched) bool { return true })
 	return nil
 }
@@ -50,7 +50,7 @@ func (w *worker) wouldMakeRoom(o *order, overlay *table.Overlay, room int64) (bo
 // passOverSteps lets a hasty call use an entry that is catching up. Rows in an old layout read as blank ones.
 // Otherwise each timer that is still due runs once, as if it were due now, since the call may be declined until then.
 func (tx *transaction) passOverSteps(r *touched) error {
-	u, s := tx.upgrades, &tx.worker.settler
+	c, s := tx.catalog, &tx.worker.settler
 	if r.stopped = nil; tx.unreadable(r) {
 		for i := range r.Rows {
 			r.Rows[i].Value = nil
@@ -58,12 +58,12 @@ func (tx *transaction) passOverSteps(r *touched) error {
 		return nil
 	}
 	for range len(r.Timers) {
-		t, at, found := u.nextTimer(&r.Entry, u.now(tx.time))
-		if !found || u.holdsTimers() || s.spent >= 2*catchUpFuel {
+		t, at, found := c.NextTimer(&r.Entry, c.Now(tx.time))
+		if !found || c.HoldsTimers() || s.spent >= 2*catchUpFuel {
 			break
 		}
 		t.Due = tx.time
-		if err := s.runTimer(r.key, &r.Entry, t, at.version, u.timerCode(t.ID, at.version, false)); err != nil {
+		if err := s.runTimer(r.key, &r.Entry, t, at.Version, c.TimerCode(t.ID, at.Version, false)); err != nil {
 			return err
 		}
 	}
@@ -71,7 +71,7 @@ func (tx *transaction) passOverSteps(r *touched) error {
 }
 
 func (tx *transaction) unreadable(r *touched) bool {
-	return r.size > 0 && r.stamp != tx.upgrades.registry.Stamp && tx.upgrades.converting()
+	return r.size > 0 && r.stamp != tx.catalog.Stamp && tx.catalog.Converting()
 }
 
 func (tx *transaction) stepsFit(room int64) bool {
@@ -79,7 +79,7 @@ func (tx *transaction) stepsFit(room int64) bool {
 	if tx.outcome == OK {
 		growth += min(tx.growth, 0) // so that deletes go on
 	}
-	needs := tx.upgrades.roomToConvert(growth, tx.upgrades.ceiling.Records)
+	needs := tx.catalog.RoomToConvert(growth, tx.catalog.Ceiling.Records)
 	if needs <= room {
 		tx.needs = max(tx.needs, needs)
 	}

@@ -17,7 +17,7 @@ func TestAWriteThatIsDeclinedWhileItCatchesUpStaysWithinTheOverdraft(t *testing.
 	s.run(strings.Fields("quota records=100"))
 	s.now = 20_000 * second
 	s.run(strings.Fields("pay a note=decline"))
-	if excess := -s.m.room() - s.m.upgrades.overdraft(0); excess > 0 {
+	if excess := -s.m.room() - s.m.catalog.Overdraft(0); excess > 0 {
 		t.Errorf("the records are %d bytes beyond their overdraft", excess)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
 )
 
 var rewrite = goflag.Bool("rewrite", false, "replace the scenarios' expected output with the actual output")
@@ -154,7 +156,7 @@ func (l line) json() []byte {
 }
 
 func (s *story) do(l line) {
-	c := Command{By: l.take("by", "")}
+	c := command.Command{By: l.take("by", "")}
 	if id := l.take("id", ""); id != "" {
 		copy(c.ID[:], id)
 		c.Deadline, c.Life = s.now+s.duration(l.take("deadline", "1m")), s.duration(l.take("life", "0s"))
@@ -162,7 +164,7 @@ func (s *story) do(l line) {
 	}
 	var stamps []byte
 	for _, observer := range strings.FieldsFunc(l.take("via", ""), func(r rune) bool { return r == ',' }) {
-		stamps = AppendStamp(stamps, observer)
+		stamps = command.AppendStamp(stamps, observer)
 	}
 	switch l.verb {
 	case "start": // start VARIANT [voters=3] [level=N] [LIMIT=N ...]
@@ -183,48 +185,51 @@ func (s *story) do(l line) {
 		s.check(err)
 		s.apply([]byte(raw))
 	case "ping":
-		c.Kind = Ping
+		c.Body = command.Ping{}
 		s.apply(c.Append(stamps))
 	case "call": // call METHOD [via=OBSERVER,...] [FIELD=VALUE ...], or raw=BYTES
-		c.Kind, c.Method, c.Args = Call, l.subject, s.arguments(l)
+		c.Body = command.Call{Method: l.subject, Args: s.arguments(l)}
 		s.apply(c.Append(stamps))
 	case "stage": // stage VARIANT [chunks=all|backwards|first|rest|none|spoiled] [size=N] [offset=N]
 		s.stage(l)
 	case "ready": // ready VARIANT voter=N [refusal=TEXT] [incapable]
-		c.Kind, c.Module, c.Voter = Ready, s.hash(l.subject), uint8(l.number("voter", 0))
-		c.Refusal, c.Incapable = l.take("refusal", ""), l.take("incapable", "") != ""
+		c.Body = command.Ready{
+			Module: s.hash(l.subject), Voter: uint8(l.number("voter", 0)), Refusal: l.take("refusal", ""), Incapable: l.take("incapable", "") != "",
+		}
 		s.apply(c.Append(nil))
 	case "upgrade": // as activate, but first it stages the module and has every voter say that it is ready
 		s.stage(line{subject: l.subject})
 		s.quietly(func() {
-			for voter := range s.m.founders {
-				s.apply((&Command{Kind: Ready, Module: s.hash(l.subject), Voter: uint8(voter + 1)}).Append(nil))
+			for voter := range s.m.Catalog().Founders {
+				s.apply(command.Encode(command.Ready{Module: s.hash(l.subject), Voter: uint8(voter + 1)}))
 			}
 		})
 		fallthrough
 	case "activate": // activate VARIANT [replaces=N] [repair] [by=NAME] [window=N allowed=N] [at=TIME]
-		c.Kind, c.Module, c.Replaces = Activate, s.hash(l.subject), l.number("replaces", s.m.Catalog().Active().Number)
-		c.Repair = l.take("repair", "") != ""
-		c.Probation, c.At = protocol.Terms{Window: l.number("window", 0), Allowed: l.number("allowed", 0)}, s.duration(l.take("at", "0s"))
+		c.Body = command.Activate{
+			Module: s.hash(l.subject), Replaces: l.number("replaces", s.m.Catalog().Active().Number), Repair: l.take("repair", "") != "",
+			Probation: protocol.Terms{Window: l.number("window", 0), Allowed: l.number("allowed", 0)}, At: s.duration(l.take("at", "0s")),
+		}
 		s.apply(c.Append(nil))
 	case "rollback": // rollback [replaces=N] [by=NAME]
-		c.Kind, c.Replaces = Rollback, l.number("replaces", s.m.Catalog().Active().Number)
+		c.Body = command.Rollback{Replaces: l.number("replaces", s.m.Catalog().Active().Number)}
 		s.apply(c.Append(nil))
 	case "cancel", "pause", "resume":
-		c.Kind = Kind(slices.Index(kindNames[:], l.verb))
+		c.Body = bare[l.verb]
 		s.apply(c.Append(nil))
 	case "revoke": // revoke NAME by=NAME
-		c.Kind, c.Name = Revoke, l.subject
+		c.Body = command.Revoke{Name: l.subject}
 		s.apply(c.Append(nil))
 	case "relays": // relays ENTRY,...
-		c.Kind, c.Relays = SetRelays, strings.Split(l.subject, ",")
+		c.Body = command.SetRelays{Relays: strings.Split(l.subject, ",")}
 		s.apply(c.Append(nil))
 	case "quotas": // quotas [records=N] [receipts=N] [longreceipts=N]
-		c.Kind = SetQuotas
-		s.check(json.Unmarshal(l.json(), &c.Quotas))
+		var set command.SetQuotas
+		s.check(json.Unmarshal(l.json(), &set.Quotas))
+		c.Body = set
 		s.apply(c.Append(nil))
 	case "sweep": // sweep [records=N]
-		c.Kind, c.Records = Sweep, l.number("records", 0)
+		c.Body = command.Sweep{Records: l.number("records", 0)}
 		s.apply(c.Append(nil))
 	default:
 		s.t.Fatalf("unknown verb %q", l.verb)
@@ -286,11 +291,12 @@ func (s *story) stage(l line) {
 	case "rest":
 		chunks = chunks[1:]
 	case "none":
-		chunks, chunks[0].Chunk = chunks[:1], nil
+		chunks = chunks[:1]
+		amend(&chunks[0], func(c *command.Stage) { c.Chunk = nil })
 	case "spoiled":
-		chunks[0].Chunk = make([]byte, protocol.ChunkSize)
+		amend(&chunks[0], func(c *command.Stage) { c.Chunk = make([]byte, protocol.ChunkSize) })
 	}
-	chunks[0].Size, chunks[0].Offset = l.number("size", chunks[0].Size), l.number("offset", chunks[0].Offset)
+	amend(&chunks[0], func(c *command.Stage) { c.Size, c.Offset = l.number("size", c.Size), l.number("offset", c.Offset) })
 	var batch [][]byte
 	for _, c := range chunks {
 		batch = append(batch, c.Append(nil))
@@ -322,7 +328,7 @@ func (s *story) apply(batch ...[]byte) {
 	}
 }
 
-func (s *story) sayReceipt(command []byte, r *Receipt) {
+func (s *story) sayReceipt(cmd []byte, r *Receipt) {
 	if s.keptUntil = r.KeptUntil; s.quiet && r.Outcome == OK {
 		return
 	}
@@ -331,14 +337,14 @@ func (s *story) sayReceipt(command []byte, r *Receipt) {
 		text += fmt.Sprintf(" time=%v", time.Duration(r.Time))
 	}
 	text += " " + strings.TrimSpace(r.Outcome.String()+" "+r.Reason)
-	var c Command
-	if s.check(c.Parse(command)); c.Kind == Ping && c.Sequence > 0 {
+	var c command.Command
+	if s.check(c.Parse(cmd)); c.Kind() == command.KindPing && c.Sequence > 0 {
 		position, err := ParsePosition(r.Reply)
 		s.check(err)
 		text += strings.Replace(fmt.Sprintf(" %+v", position), " Skipped:0", "", 1)
-	} else if c.Kind == Call && r.Outcome <= Declined {
+	} else if c.Kind() == command.KindCall && r.Outcome <= Declined {
 		d := s.m.Catalog().Versions[r.Version-1].Description
-		i, _ := d.Method(c.Method)
+		i, _ := d.Method(methodOf(c))
 		reply, err := d.Methods[i].Reply.ToJSON(nil, r.Reply)
 		s.check(err)
 		text += " " + string(reply)
@@ -363,7 +369,7 @@ func (s *story) show(what string) {
 	switch what {
 	case "versions":
 		for _, v := range c.Versions {
-			if protocol.HashOf(s.m.Module(v.Module)) != v.Module {
+			if protocol.HashOf(s.m.Catalog().ModuleWithHash(v.Module)) != v.Module {
 				s.t.Fatalf("the module of version %d is not retained", v.Number)
 			}
 			s.say("version %d: %s layout=%d indexes=%d-%d by=%q repair=%v migrated_at=%d",
@@ -396,7 +402,7 @@ func (s *story) show(what string) {
 		s.say("%d staged", len(c.Staged))
 	case "migration":
 		usual := strings.NewReplacer("&{Kind:0 ", "{", " AwaitsRoom:false", "", " Tables:[0] KeepOld:false Dropped:0 Failed:0", "") // a conversion of the records alone
-		shown := usual.Replace(fmt.Sprintf("%+v", c.Migration))
+		shown := regexp.MustCompile(`(?s) Cursor:.*`).ReplaceAllString(usual.Replace(fmt.Sprintf("%+v", c.Migration)), "}")
 		s.say("%s", strings.Replace(shown, " Paused:", fmt.Sprint(" Swept:", c.Migration != nil && c.Migration.Swept(), " Paused:"), 1))
 	case "usage":
 		u := s.m.Usage()

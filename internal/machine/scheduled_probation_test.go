@@ -6,10 +6,12 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 )
 
-func played(t *testing.T, script string) (*Catalog, string) {
+func played(t *testing.T, script string) (*lifecycle.Catalog, string) {
 	s := &story{t: t, loader: loader{cannot: map[protocol.Hash]bool{}}, names: map[protocol.Hash]string{}}
 	said := s.play(script)
 	defer s.m.Close()
@@ -109,11 +111,11 @@ func TestAScheduleHoldsCallsUntilANewVoterHasVoted(t *testing.T) {
 	m := start(t, Genesis{Voters: 1, Level: release.Mended, Module: variant(t, "whole")}, Options{})
 	defer m.Close()
 	chunks := chunksOf(variant(t, "fee"))
-	hash := chunks[0].Module
+	hash := moduleOf(chunks)
 	keyed := call(t, m, "add", `{"key": "a", "amount": 1}`)
-	keyed.ID, keyed.Life = ID{1}, 2*3600*second
+	keyed.ID, keyed.Life = command.ID{1}, 2*3600*second
 	two := voters.List{Revision: voters.Revision{Changes: 1}, Members: []voters.Member{{Name: "a"}, {Name: "b"}}}
-	apply(t, m, append(chunks, keyed, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second}, Command{Kind: SetVoters, Voters: two})...)
+	apply(t, m, append(chunks, keyed, command.Command{Body: command.Ready{Module: hash, Voter: 1}}, command.Command{Body: command.Activate{Module: hash, Replaces: 1, At: second}}, command.Command{Body: command.SetVoters{Voters: two}})...)
 	add := call(t, m, "add", `{"key": "b", "amount": 100}`)
 	if r := toldOf(t, m, second-1, add); r.Outcome != OK {
 		t.Errorf("before its time, a call got %+v", r)
@@ -124,7 +126,7 @@ func TestAScheduleHoldsCallsUntilANewVoterHasVoted(t *testing.T) {
 	if r := receiptOf(t, m, keyed); r.Outcome != OK {
 		t.Errorf("a resend got %+v", r)
 	}
-	apply(t, m, Command{Kind: Ready, Module: hash, Voter: 2})
+	apply(t, m, command.Command{Body: command.Ready{Module: hash, Voter: 2}})
 	if r := receiptOf(t, m, add); r.Outcome != OK || r.Version != 2 {
 		t.Errorf("after the vote, a call got %+v", r)
 	}
@@ -135,14 +137,14 @@ func TestAScheduleHoldsNoCallForEverForAPromotion(t *testing.T) {
 	m := start(t, Genesis{Voters: 1, Level: release.Mended, Module: variant(t, "whole")}, Options{})
 	defer m.Close()
 	chunks := chunksOf(variant(t, "fee"))
-	hash := chunks[0].Module
+	hash := moduleOf(chunks)
 	two := voters.List{
 		Revision: voters.Revision{Changes: 1}, Members: []voters.Member{{Name: "a"}, {Name: "b", Stage: voters.Promoting}},
 		Orders: []voters.Order{{Step: voters.Promote, Name: "b"}},
 	}
-	apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second}, Command{Kind: SetVoters, Voters: two})...)
+	apply(t, m, append(chunks, command.Command{Body: command.Ready{Module: hash, Voter: 1}}, command.Command{Body: command.Activate{Module: hash, Replaces: 1, At: second}}, command.Command{Body: command.SetVoters{Voters: two}})...)
 	add := call(t, m, "add", `{"key": "b", "amount": 100}`)
-	if held, late := toldOf(t, m, second, add), toldOf(t, m, second+int64(LongestHold), add); held.Reason != protocol.NotReady || late.Outcome != OK {
+	if held, late := toldOf(t, m, second, add), toldOf(t, m, second+int64(lifecycle.LongestHold), add); held.Reason != protocol.NotReady || late.Outcome != OK {
 		t.Errorf("the calls got %+v and %+v", held, late)
 	}
 }

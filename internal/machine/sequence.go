@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/release"
 )
@@ -14,12 +16,12 @@ type Position struct{ Ran, Declined, Failed, Skipped uint64 }
 
 // ParsePosition reads the reply to a ping that names a sequence.
 func ParsePosition(reply []byte) (Position, error) {
-	d := decoder{rest: reply}
-	p := Position{Ran: d.uint64(), Declined: d.uint64(), Failed: d.uint64()}
-	if len(d.rest) > 0 {
-		p.Skipped = d.uint64()
+	d := codec.Decoder{Rest: reply}
+	p := Position{Ran: d.Uint64(), Declined: d.Uint64(), Failed: d.Uint64()}
+	if len(d.Rest) > 0 {
+		p.Skipped = d.Uint64()
 	}
-	if d.done() {
+	if d.Done() {
 		return p, nil
 	}
 	return Position{}, errors.New("the position of a sequence is malformed")
@@ -31,15 +33,15 @@ func (w *worker) carryOutInSequence(d *draft, s standpoint) error {
 	q, recalled := s.progress(d)
 	r := &d.receipt
 	switch d.class = kept.Long; {
-	case d.Kind == Ping:
+	case d.Kind == command.KindPing:
 		if !w.claim(d, s, &q) {
 			break
 		}
-		var e encoder
-		e.uint64(q.Ran)
-		e.uint64(q.Declined)
-		if e.uint64(q.Failed); q.Skipped > 0 { // never below level 3
-			e.uint64(q.Skipped)
+		var e codec.Encoder
+		e.Uint64(q.Ran)
+		e.Uint64(q.Declined)
+		if e.Uint64(q.Failed); q.Skipped > 0 { // never below level 3
+			e.Uint64(q.Skipped)
 		}
 		r.Reply, r.KeptUntil = e, q.Until
 	case d.Sequence != q.Ran+1:
@@ -54,9 +56,9 @@ func (w *worker) carryOutInSequence(d *draft, s standpoint) error {
 			return err
 		}
 		q.Ran++
-		q.Declined += uint64(flag(r.Outcome == Declined))
-		q.Failed += uint64(flag(r.Outcome == Failed))
-		q.Skipped += uint64(flag(r.Outcome == Refused))
+		q.Declined += uint64(codec.Flag(r.Outcome == Declined))
+		q.Failed += uint64(codec.Flag(r.Outcome == Failed))
+		q.Skipped += uint64(codec.Flag(r.Outcome == Refused))
 		q.Until = kept.SequenceUntil(d.time)
 		r.KeptUntil, d.sequence, d.advances = q.Until, q, true
 	}
@@ -67,7 +69,7 @@ func (w *worker) carryOutInSequence(d *draft, s standpoint) error {
 // The number is kept as a position is, and for a day longer, so that it outlasts the sequence which its sender then begins.
 func (w *worker) claim(d *draft, s standpoint, q *kept.Sequence) bool {
 	switch {
-	case d.Sequence == 1 || !release.Claims.At(w.upgrades.level):
+	case d.Sequence == 1 || !release.Claims.At(w.catalog.Level):
 	case q.Ran == 0 && !s.admits(d):
 		w.refuseToBegin(d)
 		return false
@@ -79,5 +81,5 @@ func (w *worker) claim(d *draft, s standpoint, q *kept.Sequence) bool {
 }
 
 func (w *worker) refuseToBegin(d *draft) {
-	w.upgrades.refuseReceipt(&d.receipt, d.class, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", w.upgrades.quota(d.class))
+	w.refuseReceipt(d, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", w.catalog.ReceiptQuota(d.class))
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -30,11 +31,6 @@ import (
 //     log of the command that stores that entry. If the entry is not stored, nothing is published, and the step runs again.
 //
 // A repair is the one exception, by design: it replaces the code of the steps that are outstanding. places.go has that rule.
-
-// awaitsPass reports whether the running pass has yet to reach an entry, given its layout number.
-func (u *upgrades) awaitsPass(layout uint32) bool {
-	return u.migration != nil && entry.Stamp(layout) != entry.Stamp(u.registry.Stamp)
-}
 
 // These bound the steps of one call, or of one entry in a sweep. Changing them changes results.
 const (
@@ -89,49 +85,49 @@ type settlement struct {
 }
 
 // begin begins a command, and forgets the rows that the last one wrote.
-func (s *settler) begin(u *upgrades) {
-	s.step.upgrades, s.step.entries, s.step.held = u, &s.step, &s.held
+func (s *settler) begin(c *lifecycle.Catalog) {
+	s.step.catalog, s.step.entries, s.step.held = c, &s.step, &s.held
 	s.held, s.log, s.failures, s.fuel, s.spent, s.forfeited = s.held[:0], s.log[:0], nil, 0, 0, 0
 }
 
 // settle sets e to a stored entry, after the running pass and the timers up to an instant. An error is the host's trouble.
-func (s *settler) settle(e *entry.Entry, stored *table.Record, until instant) (done settlement, err error) {
-	u := s.step.upgrades
-	if err := u.registry.decode(e, stored.Layout, stored.Value); err != nil {
+func (s *settler) settle(e *entry.Entry, stored *table.Record, until lifecycle.Instant) (done settlement, err error) {
+	c := s.step.catalog
+	if err := c.DecodeValue(e, stored.Layout, stored.Value); err != nil {
 		return done, fmt.Errorf("record %q: %w: %w", stored.Key, sandbox.ErrDamagedRecord, err)
 	}
-	done.stamp, done.noteBytes = u.registry.Stamp, uint16(e.NoteBytes())
-	if u.awaitsPass(stored.Layout) {
+	done.stamp, done.noteBytes = c.Stamp, uint16(e.NoteBytes())
+	if c.AwaitsPass(stored.Layout) {
 		done.stamp--
-		if err := s.runTimers(stored.Key, e, u.passStart(), &done); err != nil || done.stopped != nil {
+		if err := s.runTimers(stored.Key, e, c.PassStart(), &done); err != nil || done.stopped != nil {
 			return done, err
 		}
 		if err := s.runPass(stored.Key, e, &done); err != nil || done.stopped != nil {
 			return done, err
 		}
-		done.stamp, done.changed = u.registry.Stamp, true
+		done.stamp, done.changed = c.Stamp, true
 	}
 	if len(e.Timers) > 0 {
-		until.version = cmp.Or(s.asOf, until.version)
+		until.Version = cmp.Or(s.asOf, until.Version)
 		err = s.runTimers(stored.Key, e, until, &done)
 	}
 	return done, err
 }
 
-func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *settlement) error {
-	u := s.step.upgrades
-	oldLayout := done.stamp != u.registry.Stamp && u.converting()
+func (s *settler) runTimers(key []byte, e *entry.Entry, until lifecycle.Instant, done *settlement) error {
+	c := s.step.catalog
+	oldLayout := done.stamp != c.Stamp && c.Converting()
 	for done.stopped == nil {
-		switch t, at, found := u.nextTimer(e, until); {
+		switch t, at, found := c.NextTimer(e, until); {
 		case !found:
 			return nil
 		case s.spent >= catchUpFuel:
 			done.stopped = errCatchingUp
-		case u.holdsTimers() && u.tookOver(t) && u.registry.hasTimer(at.version, t.ID):
-			done.stopped = held(key, "timer:"+u.registry.Timers[t.ID].Name)
+		case c.HoldsTimer(t, at.Version):
+			done.stopped = held(key, "timer:"+c.Timers[t.ID].Name)
 		default:
-			if err := s.runTimer(key, e, t, at.version, u.timerCode(t.ID, at.version, oldLayout)); err != nil {
-				return fmt.Errorf("running timer %s of %q: %w", u.registry.Timers[t.ID].Name, key, err)
+			if err := s.runTimer(key, e, t, at.Version, c.TimerCode(t.ID, at.Version, oldLayout)); err != nil {
+				return fmt.Errorf("running timer %s of %q: %w", c.Timers[t.ID].Name, key, err)
 			}
 			done.changed = true
 		}
@@ -142,16 +138,16 @@ func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *set
 // runTimer runs a timer that has its place under one version, with the code of that or a later one.
 // If it fails, or either of them lacks it, it waits for the version after its place.
 func (s *settler) runTimer(key []byte, e *entry.Entry, t entry.Timer, place, code uint32) error {
-	u := s.step.upgrades
+	c := s.step.catalog
 	if s.standIn != 0 {
 		code = min(code, s.standIn)
 	}
-	position := slices.Index(u.registry.bindings[code-1].timers, t.ID)
-	if position < 0 || !u.registry.hasTimer(place, t.ID) {
+	position := slices.Index(c.Binding(code).Timers, t.ID)
+	if position < 0 || !c.HasTimer(place, t.ID) {
 		e.SetTimer(entry.Timer{ID: t.ID, Due: t.Due, After: place})
 		return nil
 	}
-	r := s.timerRunner(u.versions[code-1].Module)
+	r := s.timerRunner(c.Versions[code-1].Module)
 	if err := s.beginStep(r, e, place, code); err != nil {
 		return err
 	}
@@ -183,7 +179,7 @@ func (s *settler) beginStep(r *runner, e *entry.Entry, place, code uint32) error
 	s.step.bind(code)
 	s.step.place = place
 	s.step.copy.Set(e)
-	return r.open(s.machine, s.step.upgrades, code)
+	return r.open(s.machine, s.step.catalog, code)
 }
 
 // endStep logs a timer or a job, and keeps its writes and events if it succeeded. It reports whether it did.
@@ -195,7 +191,7 @@ func (s *settler) endStep(e *entry.Entry, result *sandbox.Result, ran entry.Step
 	} else {
 		ran.Reason = []byte(result.Reason)
 		s.forfeited += forfeit(result.Fuel, result.Reason)
-		name := ran.Name(s.step.upgrades.versions[ran.Version-1].Description)
+		name := ran.Name(s.step.catalog.Versions[ran.Version-1].Description)
 		s.failures = append(s.failures, failure{fmt.Sprintf("%s of %q", name, ran.Key), result.Reason, bytes.Clone(result.Printed)})
 	}
 	s.note(&ran)

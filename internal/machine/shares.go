@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -15,8 +16,8 @@ import (
 type Counter struct {
 	Shares []int64 // of the latest entry, for each total
 
-	catalog *Catalog
-	loader  Loader
+	catalog *lifecycle.Catalog
+	loader  lifecycle.Loader
 	version uint32
 	sources [][]shareSource // by table
 	rules   []countingRules // by version
@@ -33,13 +34,13 @@ type shareSource struct {
 type totalPlace struct{ ours, theirs int }
 
 type countingRules struct {
-	*Version
+	*lifecycle.Version
 	instance *sandbox.Instance // once a row has needed it
 	shares   []int64
 }
 
 // NewCounter returns one for entries as some version leaves them. It lasts until Close.
-func NewCounter(c *Catalog, loader Loader, version uint32, totals []string) *Counter {
+func NewCounter(c *lifecycle.Catalog, loader lifecycle.Loader, version uint32, totals []string) *Counter {
 	n := &Counter{Shares: make([]int64, len(totals)), catalog: c, loader: loader, version: version, sources: make([][]shareSource, len(c.Tables)), rules: make([]countingRules, len(c.Versions))}
 	for id, t := range c.Tables {
 		if !t.Kept {
@@ -47,18 +48,6 @@ func NewCounter(c *Catalog, loader Loader, version uint32, totals []string) *Cou
 		}
 	}
 	return n
-}
-
-// Declarers returns the versions up to some one that declare a table in the layout that it then had, the latest first.
-func (c *Catalog) Declarers(table string, upTo uint32) (versions []*Version) {
-	var layout uint32
-	for i := range slices.Backward(c.Versions[:upTo]) {
-		v := &c.Versions[i]
-		if position, found := v.Description.Table(table); found && (versions == nil || v.Description.Tables[position].Layout == layout) {
-			versions, layout = append(versions, v), v.Description.Tables[position].Layout
-		}
-	}
-	return versions
 }
 
 func (n *Counter) findSources(table string, upTo uint32, wanted []string) (sources []shareSource) {
@@ -81,7 +70,7 @@ func (n *Counter) findSources(table string, upTo uint32, wanted []string) (sourc
 }
 
 // Omit leaves a table's rows out of every total.
-func (n *Counter) Omit(table string) { n.sources[n.catalog.findTable(table)] = nil }
+func (n *Counter) Omit(table string) { n.sources[n.catalog.FindTable(table)] = nil }
 
 // Count fills in Shares. They are zero unless the result is OK.
 // A row has no share if only an earlier version could give it, and that fails. Its flaw must not hide the rest of the entry for good.

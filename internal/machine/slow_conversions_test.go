@@ -6,6 +6,8 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
 )
@@ -18,14 +20,14 @@ func TestOneCallConvertsOnlyTheRecordsThatItMayTouch(t *testing.T) {
 	}
 	const records = 128 // which the method reads
 	count := func(touches int64, swept bool) (r Receipt, mostConverted, inAll uint64) {
-		m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: variant(t, "whole"), Limits: Limits{Touches: touches}}, Options{})
+		m := start(t, Genesis{Voters: 1, Level: release.Highest, Module: variant(t, "whole"), Limits: settings.Limits{Touches: touches}}, Options{})
 		defer m.Close()
 		for i := range records + 10 {
 			apply(t, m, call(t, m, "add", `{"key": "%d", "amount": 1}`, i))
 		}
 		upgrade(t, m, slow)
 		for swept && m.Catalog().Sweeping() {
-			apply(t, m, Command{Kind: Sweep})
+			apply(t, m, command.Command{Body: command.Sweep{}})
 		}
 		for tries := 0; tries == 0 || r.Reason == protocol.CatchingUp && tries < records; tries++ {
 			before := m.Usage().Unconverted

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // until orders calls and sweep steps until something holds.
-func (a *author) until(holds func(*Catalog) bool) {
+func (a *author) until(holds func(*lifecycle.Catalog) bool) {
 	for began := a.m.Index(); !holds(a.m.Catalog()); a.busy(1) {
 		if a.m.Index() > began+5000 {
 			a.t.Fatalf("the history did not go as planned:\n%s", describe(a.m.Catalog()))
@@ -22,31 +24,31 @@ func composeSteering(t *testing.T, seed uint64) []moment {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 3)), t: t, m: start(t, genesis(t, seed), Options{})}
 	defer a.m.Close()
 	a.history = []moment{{after: observe(a.m)}}
-	judged := func(c *Catalog) bool { return c.Active().Probation.Verdict != protocol.ProbationRunning }
-	unscheduled := func(c *Catalog) bool { return !c.Schedule.Pending() }
+	judged := func(c *lifecycle.Catalog) bool { return c.Active().Probation.Verdict != protocol.ProbationRunning }
+	unscheduled := func(c *lifecycle.Catalog) bool { return !c.Schedule.Pending() }
 	const distant = 30 * 24 * 3600e9
 	strict := protocol.Terms{Window: 1000, Allowed: 2}
 
 	a.busy(100)
-	a.activate("dearer", Command{Probation: strict})
+	a.activate("dearer", command.Activate{Probation: strict})
 	a.until(judged)
 	a.busy(40)
-	a.activate("dearer", Command{Probation: protocol.Terms{Window: 30, Allowed: 30}, At: a.now + 10e9})
+	a.activate("dearer", command.Activate{Probation: protocol.Terms{Window: 30, Allowed: 30}, At: a.now + 10e9})
 	a.until(unscheduled)
 	a.until(judged)
-	a.activate("whole", Command{At: a.now + distant})
-	a.apply(Command{Kind: Rollback, Replaces: 4})
+	a.activate("whole", command.Activate{At: a.now + distant})
+	a.apply(command.Command{Body: command.Rollback{Replaces: 4}})
 	a.now += distant
 	a.until(unscheduled) // it lapses
-	a.apply(Command{Kind: Cancel})
+	a.apply(command.Command{Body: command.Cancel{}})
 
-	a.activate("fixed", Command{Probation: strict})
-	a.apply(Command{Kind: Pause})
+	a.activate("fixed", command.Activate{Probation: strict})
+	a.apply(command.Command{Body: command.Pause{}})
 	a.until(judged)
-	a.activate("hundredths", Command{At: a.now + 1}) // it waits for the migration
-	a.apply(Command{Kind: Resume})
+	a.activate("hundredths", command.Activate{At: a.now + 1}) // it waits for the migration
+	a.apply(command.Command{Body: command.Resume{}})
 	a.until(unscheduled)
-	a.until(func(c *Catalog) bool { return !c.Sweeping() })
+	a.until(func(c *lifecycle.Catalog) bool { return !c.Sweeping() })
 
 	var whys []protocol.Why
 	for _, v := range a.m.Catalog().Versions {

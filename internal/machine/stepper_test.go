@@ -14,7 +14,11 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/outcomes"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -77,65 +81,66 @@ func (w words) wire(t testing.TB, of *schema.Type) []byte {
 }
 
 // commandsFor turns a line of a script into commands for a machine. The last one's receipt is the line's.
-func commandsFor(t testing.TB, m *Machine, w words) []Command {
+func commandsFor(t testing.TB, m *Machine, w words) []command.Command {
 	active := m.Catalog().Active()
-	plain := map[string]Kind{"rollback": Rollback, "cancel": Cancel, "pause": Pause, "resume": Resume, "pause-timers": PauseTimers, "resume-timers": ResumeTimers}
-	if kind, ok := plain[w[0]]; ok {
-		return []Command{{Kind: kind, Replaces: active.Number, VoidsSchedule: true}}
+	if body, ok := bare[w[0]]; ok {
+		return []command.Command{{Body: body}}
 	}
 	switch w[0] {
+	case "rollback":
+		return []command.Command{{Body: command.Rollback{Replaces: active.Number, VoidsSchedule: true}}}
 	case "sweep":
-		return []Command{{Kind: Sweep, Records: uint32(w.number("records"))}}
+		return []command.Command{{Body: command.Sweep{Records: uint32(w.number("records"))}}}
 	case "wake":
-		return []Command{{Kind: Wake, Key: []byte(w[1])}}
+		return []command.Command{{Body: command.Wake{Key: []byte(w[1])}}}
 	case "drop":
-		return []Command{{Kind: DropTable, Name: w[1]}}
+		return []command.Command{{Body: command.DropTable{Name: w[1]}}}
 	case "quota":
-		return []Command{{Kind: SetQuotas, Quotas: Quotas{Records: w.number("records")}}}
+		return []command.Command{{Body: command.SetQuotas{Quotas: settings.Quotas{Records: w.number("records")}}}}
 	case "ceiling":
-		return []Command{{Kind: SetCeiling, Ceiling: Ceiling{Quotas{Records: w.number("records")}, w.number("records")}}}
+		return []command.Command{{Body: command.SetCeiling{Ceiling: settings.Ceiling{Quotas: settings.Quotas{Records: w.number("records")}, NewRecords: w.number("records")}}}}
 	case "raise":
-		return []Command{{Kind: RaiseLevel, Level: uint32(w.number("level"))}}
+		return []command.Command{{Body: command.RaiseLevel{Level: uint32(w.number("level"))}}}
 	case "job":
-		c := Command{Kind: Job, Name: w[1], JobID: w.text("id"), Args: []byte(w.text("raw"))}
+		c := command.Job{Name: w[1], JobID: w.text("id"), Args: []byte(w.text("raw"))}
 		if i, ok := active.Description.Job(c.Name); ok && len(c.Args) == 0 {
 			c.Args = w.wire(t, active.Description.Jobs[i].Args)
 		}
-		return []Command{c}
+		return []command.Command{{Body: c}}
 	case "retry":
-		return []Command{{Kind: Job, JobID: w[1]}}
+		return []command.Command{{Body: command.Job{JobID: w[1]}}}
 	case "vote":
-		return []Command{{Kind: Ready, Module: m.Catalog().Schedule.Module, Voter: uint8(w.number("voter")), Refusal: w.text("refusal")}}
+		return []command.Command{{Body: command.Ready{Module: m.Catalog().Schedule.Module, Voter: uint8(w.number("voter")), Refusal: w.text("refusal")}}}
 	case "upgrade":
 		return upgradeCommands(m, stepsModule(t, w[1]), w)
 	}
-	c := Command{Kind: Call, Method: w[0], Args: append(w, "key="+w[1]).wire(t, active.Description.Find(w[0]).Args)}
+	c := command.Command{Body: command.Call{Method: w[0], Args: append(w, "key="+w[1]).wire(t, active.Description.Find(w[0]).Args)}}
 	if copy(c.ID[:], w.text("id")) > 0 {
 		c.Deadline = 300 * second
 	}
-	return []Command{c}
+	return []command.Command{c}
 }
 
-func upgradeCommands(m *Machine, module []byte, w words) []Command {
+func upgradeCommands(m *Machine, module []byte, w words) []command.Command {
 	commands := chunksOf(module)
-	hash := commands[0].Module
-	if m.Module(hash) != nil {
-		commands = []Command{{Kind: Stage, Module: hash, Size: uint32(len(module))}}
+	hash := moduleOf(commands)
+	if m.Catalog().ModuleWithHash(hash) != nil {
+		commands = []command.Command{{Body: command.Stage{Module: hash, Size: uint32(len(module))}}}
 	}
-	for voter := range m.founders/2 + 1 {
-		commands = append(commands, Command{Kind: Ready, Module: hash, Voter: uint8(voter + 1)})
+	for voter := range m.Catalog().Founders/2 + 1 {
+		commands = append(commands, command.Command{Body: command.Ready{Module: hash, Voter: uint8(voter + 1)}})
 	}
-	activate := Command{
-		Kind: Activate, Module: hash, Replaces: m.Catalog().Active().Number, Repair: w.has("repair"), KeepOld: w.has("keep-old"),
-		At: w.number("at") * second, VoidsSchedule: true, Probation: protocol.Terms{Window: uint32(w.number("window"))},
+	activate := command.Activate{
+		Module: hash, Replaces: m.Catalog().Active().Number, Repair: w.has("repair"), KeepOld: w.has("keep-old"), At: w.number("at") * second,
+		VoidsSchedule: true, Probation: protocol.Terms{Window: uint32(w.number("window"))},
 	}
 	if w.has("rises") {
-		activate.Rises = UsualRises(activate.Probation, "")
+		activate.Rises = outcomes.UsualRises(activate.Probation, "")
 	}
-	return append(commands, activate)
+	return append(commands, command.Command{Body: activate})
 }
 
-func encodeAll(commands []Command) (encoded [][]byte) {
+func encodeAll(commands []command.Command) (encoded [][]byte) {
 	for _, c := range commands {
 		encoded = append(encoded, c.Append(nil))
 	}
@@ -168,7 +173,7 @@ func answerText(m *Machine, method string, r *Receipt) string {
 }
 
 // logLines has a line for each step of a log, and for each event of the call itself. Each begins with its key.
-func logLines(c *Catalog, version uint32, log entry.Log) (lines []string) {
+func logLines(c *lifecycle.Catalog, version uint32, log entry.Log) (lines []string) {
 	event := func(version uint32, e entry.Event) string {
 		return "{" + strings.Join(brief(c.Versions[version-1].Description.Events[e.Position].Value, e.Value), " ") + "}"
 	}

@@ -1,10 +1,12 @@
 package machine
 
 import (
-	"slices"
+	"cmp"
+	"fmt"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 )
 
@@ -29,21 +31,21 @@ const (
 
 // useStuck reports whether a call may go on with a use of a stuck entry. The entry stays stopped until the call has got rid of it.
 func (tx *transaction) useStuck(r *touched, stuck *stuckError, how use) bool {
-	u := tx.upgrades
+	c := tx.catalog
 	var gone bool
 	switch {
 	case how.kind == reads:
-	case !release.WritesAwaitConversions.At(u.level):
-		gone = how.table == entry.Records && r.Plain() && release.ReplaceableStuckRecords.At(u.level)
+	case !release.WritesAwaitConversions.At(c.Level):
+		gone = how.table == entry.Records && r.Plain() && release.ReplaceableStuckRecords.At(c.Level)
 	case stuck.reason == protocol.RepairNeeded: // nothing is wrong with the entry
 	case how.kind == puts:
-		if u.convertsOnlyTheRecord() { // Its old row fares as in a conversion.
-			u.migration.keepRows(&r.Entry)
-			u.shedKept(&r.Entry)
-			gone = u.oversize(&r.Entry) == nil
+		if c.ConvertsOnlyTheRecord() { // Its old row fares as in a conversion.
+			keepRows(c.Migration, &r.Entry)
+			shedKept(c, &r.Entry)
+			gone = oversize(c, &r.Entry) == nil
 		}
 	default:
-		if r.deleted = append(r.deleted, how.table); u.ownAllConverted(r.deleted) {
+		if r.deleted = append(r.deleted, how.table); c.OwnAllConverted(r.deleted) {
 			r.stopped = nil
 		}
 		return true
@@ -54,22 +56,6 @@ func (tx *transaction) useStuck(r *touched, stuck *stuckError, how use) bool {
 	return gone
 }
 
-// convertsOnlyTheRecord reports whether the running conversion can make no other row, no timer and no event.
-func (u *upgrades) convertsOnlyTheRecord() bool {
-	r := u.registry
-	others := len(r.Timers) > 0 || slices.ContainsFunc(r.Tables[1:], func(t Table) bool { return !t.Kept })
-	return !others && len(u.versions[u.migration.Version-1].Description.Events) == 0
-}
-
-// ownAllConverted reports whether the rows of some tables own every row and timer that the running conversion could make,
-// or that the call could go on to read.
-func (u *upgrades) ownAllConverted(tables []uint8) bool {
-	r := u.registry
-	return !slices.ContainsFunc(slices.Concat(r.bindings[u.migration.Version-1].tables, r.bindings[u.active().Number-1].tables), func(id uint8) bool {
-		return !slices.Contains(tables, r.Tables[id].Owner)
-	})
-}
-
 // leftStuck returns the error of a stuck entry of which the call has deleted only a part, or nil.
 func (tx *transaction) leftStuck() error {
 	for i := range tx.touched {
@@ -78,4 +64,40 @@ func (tx *transaction) leftStuck() error {
 		}
 	}
 	return nil
+}
+
+// stuckError says that an entry's conversion failed, or that one of its steps is held for a repair.
+type stuckError struct {
+	key, reason string
+	step        string // such as timer:renew, unless it is a conversion
+	to          uint32 // the layout of the records, if the step converts them
+	printed     []byte
+}
+
+// stuckIn is the error of a conversion that has failed.
+func stuckIn(g *lifecycle.Migration, key []byte, reason string, printed []byte) *stuckError {
+	e := &stuckError{key: string(key), reason: reason, printed: printed}
+	if g.From != g.To {
+		e.to = g.To
+	}
+	return e
+}
+
+// held is the error of a timer or a job whose repair was rolled back.
+func held(key []byte, step string) *stuckError {
+	return &stuckError{key: string(key), reason: protocol.RepairNeeded, step: step}
+}
+
+func (e *stuckError) method() string {
+	return fmt.Sprintf("%s of %q", cmp.Or(e.step, "conversion"), e.key)
+}
+
+func (e *stuckError) Error() string {
+	what := "be converted"
+	if e.step != "" {
+		what = "run its " + e.step
+	} else if e.to != 0 {
+		what = fmt.Sprint("be converted to layout ", e.to)
+	}
+	return fmt.Sprintf("record %q cannot %s (%s); it is intact, and can be used again after a repair", e.key, what, e.reason)
 }

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/settings"
 )
 
 // composeCrowded returns a history whose records are so many that partitions split and are compacted beneath its
@@ -22,19 +25,19 @@ func composeCrowded(t *testing.T, g Genesis) []moment {
 	a.busy(1500)
 	a.upgrade("tenths", false)
 	inTheMidst()
-	a.activate("fixed", Command{Probation: protocol.Terms{Window: 1000, Allowed: 1}})
-	a.until(func(c *Catalog) bool { return c.Active().Why == protocol.ByProbation })
+	a.activate("fixed", command.Activate{Probation: protocol.Terms{Window: 1000, Allowed: 1}})
+	a.until(func(c *lifecycle.Catalog) bool { return c.Active().Why == protocol.ByProbation })
 	inTheMidst()
 	a.upgrade("fixed", true)
 	inTheMidst()
-	a.apply(Command{Kind: Rollback, Replaces: 5})
+	a.apply(command.Command{Body: command.Rollback{Replaces: 5}})
 	inTheMidst()
-	a.apply(Command{Kind: Pause})
+	a.apply(command.Command{Body: command.Pause{}})
 	a.busy(100)
-	a.activate("hundredths", Command{At: a.now + 1})
-	a.apply(Command{Kind: Resume})
+	a.activate("hundredths", command.Activate{At: a.now + 1})
+	a.apply(command.Command{Body: command.Resume{}})
 	a.sweepToTheEnd()
-	a.until(func(c *Catalog) bool { return !c.Schedule.Pending() })
+	a.until(func(c *lifecycle.Catalog) bool { return !c.Schedule.Pending() })
 	a.sweepToTheEnd()
 	if c := a.m.Catalog(); len(c.Versions) != 7 || c.Migration != nil {
 		t.Fatalf("the history did not go as planned:\n%s", describe(c))
@@ -46,7 +49,7 @@ func composeCrowded(t *testing.T, g Genesis) []moment {
 func TestConvertingAheadChangesNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(seeds()) {
-		g := Genesis{Seed: seed, Voters: 1, Module: variant(t, "whole"), Limits: Limits{DigestEvery: 50, RecordBytes: 450}}
+		g := Genesis{Seed: seed, Voters: 1, Module: variant(t, "whole"), Limits: settings.Limits{DigestEvery: 50, RecordBytes: 450}}
 		history, r := composeCrowded(t, g), rand.New(rand.NewPCG(seed, 6))
 		options := Options{Loader: new(loader), Workers: 6, Grain: 1, PartitionBits: int(seed % 3 * 4)}
 		m := start(t, g, options)

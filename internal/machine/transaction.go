@@ -2,11 +2,12 @@ package machine
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/codec"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
 )
@@ -52,22 +53,19 @@ type touched struct {
 	log     entry.Log
 }
 
-// noRoom is what a call needs if it adds no bytes. It runs however full the state is.
-const noRoom = math.MinInt64
-
 // fewRecords are quicker to search than to look up.
 const fewRecords = 8
 
 func (tx *transaction) reset(w *worker, s store, o *order, e *execution) {
 	*e = execution{}
-	e.needs = noRoom
-	w.begin(w.upgrades)
-	tx.execution, tx.worker, tx.store, tx.method = e, w, s, o.method
+	e.needs = settings.NoRoom
+	w.begin(w.catalog)
+	tx.execution, tx.worker, tx.store, tx.method = e, w, s, o.Method
 	tx.touched, tx.byKey, tx.growth, tx.converted, tx.added = tx.touched[:0], nil, 0, 0, 0
 	tx.time, tx.events = o.time, tx.events[:0]
-	if tx.upgrades != w.upgrades {
-		tx.upgrades, tx.entries, tx.held = w.upgrades, tx, &w.held
-		tx.bind(w.upgrades.active().Number)
+	if tx.catalog != w.catalog {
+		tx.catalog, tx.entries, tx.held = w.catalog, tx, &w.held
+		tx.bind(w.catalog.Active().Number)
 	}
 }
 
@@ -83,7 +81,7 @@ func (tx *transaction) touch(key []byte) (*touched, error) {
 		return &tx.touched[i], nil
 	}
 	i := len(tx.touched)
-	if most := tx.upgrades.limits.Touches; int64(i) == most {
+	if most := tx.catalog.Limits.Touches; int64(i) == most {
 		return nil, beyond(protocol.TooManyRecords, "one command may touch at most %d records", most)
 	}
 	r := tx.spare()
@@ -118,7 +116,7 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 		return nil
 	}
 	logged := len(w.log)
-	r.settlement, err = w.settle(&r.Entry, &stored, tx.upgrades.now(tx.time))
+	r.settlement, err = w.settle(&r.Entry, &stored, tx.catalog.Now(tx.time))
 	r.size = quotaBytes(key, len(stored.Value)-int(r.noteBytes))
 	if err != nil || !r.changed {
 		return err
@@ -138,7 +136,9 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 }
 
 // quotaBytes returns what a stored entry counts against Limits.StateBytes.
-func quotaBytes(key []byte, valueBytes int) int64 { return int64(len(key)+valueBytes) + recordOverhead }
+func quotaBytes(key []byte, valueBytes int) int64 {
+	return int64(len(key)+valueBytes) + settings.RecordOverhead
+}
 
 // quotaBytes leaves out the notes that timers wait. So a timer can fail however full the state is, and setting it again makes no room.
 func (r *touched) quotaBytes() int64 {
@@ -185,10 +185,10 @@ func (tx *transaction) PutRow(key []byte, table int, value []byte) error {
 	if !tx.keyFits(key) {
 		return tx.badKey(key)
 	}
-	if most := tx.upgrades.limits.RecordBytes; int64(len(value)) > most {
+	if most := tx.catalog.Limits.RecordBytes; int64(len(value)) > most {
 		return beyond(protocol.RecordTooLarge, "record %q has %d bytes, and the limit is %d", key, len(value), most)
 	}
-	e, err := tx.open(key, use{puts, tx.binding.tables[table]})
+	e, err := tx.open(key, use{puts, tx.binding.Tables[table]})
 	if err == nil {
 		tx.put(e, table, value)
 	}
@@ -196,7 +196,7 @@ func (tx *transaction) PutRow(key []byte, table int, value []byte) error {
 }
 
 func (tx *transaction) SetTimer(key []byte, timer int, at int64) error {
-	if at != 0 && !tx.keyFits(key) && release.TimersCheckTheirKeys.At(tx.upgrades.level) {
+	if at != 0 && !tx.keyFits(key) && release.TimersCheckTheirKeys.At(tx.catalog.Level) {
 		return tx.badKey(key)
 	}
 	return tx.host.SetTimer(key, timer, at)
@@ -210,11 +210,11 @@ func (tx *transaction) Emit(key []byte, event int, value []byte) error {
 }
 
 func (tx *transaction) keyFits(key []byte) bool {
-	return len(key) > 0 && int64(len(key)) <= tx.upgrades.limits.KeyBytes
+	return len(key) > 0 && int64(len(key)) <= tx.catalog.Limits.KeyBytes
 }
 
 func (tx *transaction) badKey(key []byte) error {
-	return beyond(protocol.BadKey, "a key has %d bytes, and must have 1 to %d", len(key), tx.upgrades.limits.KeyBytes)
+	return beyond(protocol.BadKey, "a key has %d bytes, and must have 1 to %d", len(key), tx.catalog.Limits.KeyBytes)
 }
 
 // weigh adds up what the call has written. It says why that cannot be stored, or returns nil.
@@ -227,7 +227,7 @@ func (tx *transaction) weigh() *limitError {
 				}
 			}
 			tx.growth += r.quotaBytes() - r.size
-			tx.added += int(flag(!r.Empty())) - int(flag(r.size > 0))
+			tx.added += int(codec.Flag(!r.Empty())) - int(codec.Flag(r.size > 0))
 		}
 	}
 	return nil
@@ -236,9 +236,9 @@ func (tx *transaction) weigh() *limitError {
 // roomNeeded returns how much the state must have left for the call's writes to be kept.
 func (tx *transaction) roomNeeded() int64 {
 	if tx.growth <= 0 {
-		return noRoom
+		return settings.NoRoom
 	}
-	return tx.growth + tx.converted + tx.upgrades.withheld(tx.added > 0)
+	return tx.growth + tx.converted + tx.catalog.Withheld(tx.added > 0)
 }
 
 // end stores the call's writes and events if it succeeded. Its steps stay whatever became of it, if they fit, since no command can tell.
@@ -249,7 +249,7 @@ func (tx *transaction) end(inTurn bool) {
 		r := &tx.touched[i]
 		if r.changed {
 			tx.stored = append(tx.stored, r.log...)
-			tx.jobFailures += int32(flag(r.jobFailed))
+			tx.jobFailures += int32(codec.Flag(r.jobFailed))
 		}
 		switch {
 		case r.written && tx.outcome == OK:
@@ -271,7 +271,7 @@ func (tx *transaction) storeWritten(r *touched, inTurn bool) {
 		tx.store.Delete(r.access)
 		return
 	}
-	layout, value := r.Encode(tx.upgrades.registry.Stamp, &tx.encoded)
+	layout, value := r.Encode(tx.catalog.Stamp, &tx.encoded)
 	if inTurn { // a fault in an optimistic execution might be thrown away
 		value = tx.worker.m.faults.tamper(value)
 	}

@@ -144,7 +144,7 @@ func (s *twinSearch) write() string {
 
 // upgrade takes a step of 0 or 1 in the layout. The option z only makes another module.
 func (s *twinSearch) upgrade(step uint32, option, flags string) string {
-	layout := min(s.m.upgrades.layout()+step, 3)
+	layout := min(s.m.catalog.Layout()+step, 3)
 	return fmt.Sprintf("upgrade a%d1xpk%s %s %s", layout, option, s.keepOld, flags)
 }
 

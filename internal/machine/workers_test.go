@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 )
 
 // A whole history goes in at once, so blocks are as long as they can be, and cross batches.
@@ -59,7 +61,7 @@ func replayAtOnce(t *testing.T, history []moment, seed uint64, workers int) (fai
 func TestWorkersCannotOverfillTheState(t *testing.T) {
 	var states []outside
 	for _, workers := range []int{1, 4} {
-		m := start(t, Genesis{Voters: 1, Module: variant(t, "whole"), Limits: Limits{StateBytes: 2000}}, Options{Workers: workers, Grain: 1})
+		m := start(t, Genesis{Voters: 1, Module: variant(t, "whole"), Limits: settings.Limits{StateBytes: 2000}}, Options{Workers: workers, Grain: 1})
 		defer m.Close()
 		if err := m.Apply(0, adds(t, m, "k", 100), nil); err != nil || m.Usage().Records == 100 {
 			t.Fatalf("got %v, with %+v", err, m.Usage())
@@ -113,7 +115,7 @@ func TestPreparedWorkEndsWithItsConverter(t *testing.T) {
 		a := &author{Rand: rand.New(rand.NewPCG(1, 1)), t: t, m: m}
 		fixed, before := variant(t, "fixed"), m.Index()
 		var unsettled [][]byte
-		for _, c := range append(chunksOf(fixed), Command{Kind: Ready, Module: protocol.HashOf(fixed), Voter: 1}, Command{Kind: Activate, Module: protocol.HashOf(fixed), Replaces: 1}) {
+		for _, c := range append(chunksOf(fixed), command.Command{Body: command.Ready{Module: protocol.HashOf(fixed), Voter: 1}}, command.Command{Body: command.Activate{Module: protocol.HashOf(fixed), Replaces: 1}}) {
 			unsettled = append(unsettled, c.Append(nil))
 		}
 		if err := m.Apply(0, unsettled, nil); err != nil || m.Catalog().Migration == nil {
@@ -122,14 +124,14 @@ func TestPreparedWorkEndsWithItsConverter(t *testing.T) {
 		prepare(m)
 		m.Rewind(before)
 		a.upgrade("tenths", false)
-		a.apply(Command{Kind: Sweep, Records: 10})
+		a.apply(command.Command{Body: command.Sweep{Records: 10}})
 		prepare(m)
-		a.apply(Command{Kind: Sweep, Records: 30})
+		a.apply(command.Command{Body: command.Sweep{Records: 30}})
 		if m.Catalog().Migration.Stuck == 0 {
 			t.Fatal("no record got stuck")
 		}
 		a.upgrade("fixed", true)
-		a.apply(Command{Kind: Sweep})
+		a.apply(command.Command{Body: command.Sweep{}})
 		if states = append(states, observe(m)); m.Catalog().Migration != nil {
 			t.Fatalf("the repair left %+v", m.Catalog().Migration)
 		}

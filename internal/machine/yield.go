@@ -1,6 +1,9 @@
 package machine
 
-import "example.com/rulebook/internal/machine/entry"
+import (
+	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/entry"
+)
 
 // A yield is how many steps the background has lately run for each entry that it settled. The leader divides its pace
 // by that. It is 30 if daily timers are a month overdue, and 0 for a conversion that emits nothing. It is not replicated state.
@@ -26,15 +29,15 @@ func countSteps(log entry.Log) (n int) {
 
 // sweepYield guesses until the running pass has had its first step.
 func (m *Machine) sweepYield() yield {
-	u := m.upgrades
-	if m.yields.stamp == u.registry.Stamp {
+	c := m.catalog
+	if m.yields.stamp == c.Stamp {
 		return m.yields.sweep
 	}
-	return yield(flag(!u.registry.plain() || u.active().Description.HasParts()))
+	return yield(codec.Flag(!c.Plain() || c.Active().Description.HasParts()))
 }
 
 func (m *Machine) measuredSweep(records uint32) (entry.Log, error) {
-	m.yields.sweep, m.yields.stamp = m.sweepYield(), m.upgrades.registry.Stamp
+	m.yields.sweep, m.yields.stamp = m.sweepYield(), m.catalog.Stamp
 	left := m.unconverted()
 	log, err := m.sweep(records)
 	m.yields.sweep.add(countSteps(log), left-m.unconverted())

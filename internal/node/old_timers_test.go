@@ -9,6 +9,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -34,7 +35,7 @@ func TestAReplayKeepsTheModuleOfOverdueTimers(t *testing.T) {
 	r.machine, err = machine.New(machine.Genesis{Voters: 1, Level: release.Highest, Module: variant("a11")}, machine.Options{Loader: r.programs})
 	must(err)
 	defer r.Close()
-	run := func(seconds int64, c machine.Command) (reply []byte) {
+	run := func(seconds int64, c command.Command) (reply []byte) {
 		_, _, err := r.turn(nil, End, nil)
 		must(err)
 		must(r.machine.Apply(seconds*1e9, [][]byte{c.Append(nil)}, func(_ int, r *machine.Receipt) { reply = bytes.Clone(r.Reply) }))
@@ -44,7 +45,7 @@ func TestAReplayKeepsTheModuleOfOverdueTimers(t *testing.T) {
 		method := r.Catalog().Active().Description.Find(name)
 		args, err := method.Args.FromJSON(nil, fmt.Appendf(nil, `{"key": %q, "once": 1}`, key))
 		must(err)
-		reply, err := method.Reply.ToJSON(nil, run(seconds, machine.Command{Kind: machine.Call, Method: name, Args: args}))
+		reply, err := method.Reply.ToJSON(nil, run(seconds, command.Command{Body: command.Call{Method: name, Args: args}}))
 		must(err)
 		return reply
 	}
@@ -57,10 +58,10 @@ func TestAReplayKeepsTheModuleOfOverdueTimers(t *testing.T) {
 		next := append(variant("b11"), 0, 2, 1, 'a'+byte(active)) // a custom section
 		hash := protocol.HashOf(next)
 		for i, chunk := range slices.Collect(slices.Chunk(next, protocol.ChunkSize)) {
-			run(2, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(next)), Offset: uint32(i * protocol.ChunkSize), Chunk: chunk})
+			run(2, command.Command{Body: command.Stage{Module: hash, Size: uint32(len(next)), Offset: uint32(i * protocol.ChunkSize), Chunk: chunk}})
 		}
-		run(2, machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
-		run(2, machine.Command{Kind: machine.Activate, Module: hash, Replaces: active + 1})
+		run(2, command.Command{Body: command.Ready{Module: hash, Voter: 1}})
+		run(2, command.Command{Body: command.Activate{Module: hash, Replaces: active + 1}})
 	}
 	compiled = 0
 	for _, key := range keys {

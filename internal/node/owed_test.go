@@ -12,7 +12,7 @@ import (
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/durable"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 )
 
@@ -32,7 +32,7 @@ func TestOwedRevocationsOutlastARestartAndSpareVoters(t *testing.T) {
 	must(t, cluster.Init(dir, file))
 	module, err := build.Module(t.Context(), "../server/servertest/testdata/v1")
 	must(t, err)
-	must(t, CreateDisks(dir, file, module, machine.Limits{}, release.Highest))
+	must(t, CreateDisks(dir, file, module, settings.Limits{}, release.Highest))
 	start := func(i int) *Node {
 		socket, err := ports[i].File() // a copy, so that the port stays ours between two boots
 		must(t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/apply"
 )
 
@@ -14,7 +15,7 @@ func (n *Node) Peek(ctx context.Context, key []byte) (apply.Stored, error) {
 }
 
 // Begun is like Peek, and returns the places in a list of those of a caller's sequences that have begun.
-func (n *Node) Begun(ctx context.Context, caller string, sequences []machine.ID) ([]uint32, error) {
+func (n *Node) Begun(ctx context.Context, caller string, sequences []command.ID) ([]uint32, error) {
 	stored, err := n.peek(ctx, &apply.Peek{By: caller, Sequences: sequences})
 	return stored.Begun, err
 }
@@ -27,7 +28,7 @@ func (n *Node) peek(ctx context.Context, peek *apply.Peek) (apply.Stored, error)
 	}
 	defer n.events.put(func() { n.replica.ForgetPeek(peek) })
 	// An idle cluster has no next batch.
-	n.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(_ machine.Receipt, err error) {
+	n.Submit(command.Encode(command.Ping{}), func(_ machine.Receipt, err error) {
 		if err != nil {
 			refused <- err
 		}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/size"
 )
@@ -51,7 +51,7 @@ func sideBySide() int {
 }
 
 // Begin leaves any error to the Load that follows.
-func (ps *programs) Begin(modules []machine.Module, level int) {
+func (ps *programs) Begin(modules []lifecycle.Module, level int) {
 	go func() {
 		for _, module := range modules {
 			ps.turns <- struct{}{}

@@ -14,7 +14,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/loop"
 	"example.com/rulebook/internal/sandbox"
@@ -35,7 +35,7 @@ func TestAStopWaitsForNoCompilation(t *testing.T) {
 	check(cluster.Init(dir, file))
 	module, err := build.Module(t.Context(), "../server/servertest/testdata/v1")
 	check(err)
-	check(CreateDisks(dir, file, module, machine.Limits{}, release.Highest))
+	check(CreateDisks(dir, file, module, settings.Limits{}, release.Highest))
 	n, err := Start(Config{File: file, Self: 1, Data: cluster.DataDir(dir, "a1"), Peers: port, Log: slog.New(slog.DiscardHandler), FeedBytes: 1 << 20})
 	check(err)
 	defer n.Close()

@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/rehearsal"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/sandbox"
@@ -21,7 +22,7 @@ const (
 )
 
 // Rehearse calls attend with a participant, once the replica waits for the cue. It takes one rehearsal at a time.
-func (n *Node) Rehearse(ctx context.Context, cue machine.ID, attend func(*rehearsal.Participant) error) (err error) {
+func (n *Node) Rehearse(ctx context.Context, cue command.ID, attend func(*rehearsal.Participant) error) (err error) {
 	select {
 	case n.rehearsing <- struct{}{}:
 		defer func() { <-n.rehearsing }()
@@ -43,7 +44,7 @@ func (n *Node) Rehearse(ctx context.Context, cue machine.ID, attend func(*rehear
 
 // rehearsalLoader shares the replica's programs, and keeps it from closing those that a rehearsal runs.
 type rehearsalLoader struct {
-	machine.Loader
+	lifecycle.Loader
 	programs *programs
 }
 

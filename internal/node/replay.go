@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
@@ -85,7 +86,7 @@ func (r *Replay) Index() uint64 { return r.machine.Index() }
 func (r *Replay) Attested() uint64 { return r.attested }
 
 // Catalog returns the state's versions.
-func (r *Replay) Catalog() *machine.Catalog { return r.machine.Catalog() }
+func (r *Replay) Catalog() *lifecycle.Catalog { return r.machine.Catalog() }
 
 // Until bounds a replay: the state may hold no later index, logged time or version.
 type Until struct {
@@ -224,7 +225,7 @@ func (r *Replay) Check(seal wire.Seal) error {
 	return nil
 }
 
-func modulesInUse(c *machine.Catalog) (modules []protocol.Hash) {
+func modulesInUse(c *lifecycle.Catalog) (modules []protocol.Hash) {
 	for _, m := range append(c.Needed(0, size.Memory()), c.Complete()...) {
 		modules = append(modules, m.Hash)
 	}

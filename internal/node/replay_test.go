@@ -10,6 +10,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -33,7 +34,7 @@ func TestAReplayHoldsFewCopiesOfTheState(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		parcel = wire.AppendSized(parcel, (&machine.Command{Kind: machine.Call, Method: "set", Args: args}).Append(nil))
+		parcel = wire.AppendSized(parcel, command.Encode(command.Call{Method: "set", Args: args}))
 	}
 	var batches []consensus.Batch
 	for i := range uint64(rounds) {
@@ -76,7 +77,7 @@ func TestAReplayGivesNoOtherVersionThanItsBound(t *testing.T) {
 	}
 	defer r.Close()
 	var batches []consensus.Batch
-	log := func(at int64, c machine.Command) {
+	log := func(at int64, c command.Command) {
 		index := uint64(len(batches) + 1)
 		data := wire.AppendParcel(wire.AppendBatchHeader(nil, at, wire.Seal{}), 1, index, wire.AppendSized(nil, c.Append(nil)))
 		batches = append(batches, consensus.Batch{Position: consensus.Position{Term: 1, Index: index}, Data: data})
@@ -84,11 +85,11 @@ func TestAReplayGivesNoOtherVersionThanItsBound(t *testing.T) {
 	next := append(bytes.Clone(wasm), 0, 2, 1, 'x') // an empty custom section
 	module := protocol.HashOf(next)
 	for offset := 0; offset < len(next); offset += protocol.ChunkSize {
-		log(1, machine.Command{Kind: machine.Stage, Module: module, Size: uint32(len(next)), Offset: uint32(offset), Chunk: next[offset:min(len(next), offset+protocol.ChunkSize)]})
+		log(1, command.Command{Body: command.Stage{Module: module, Size: uint32(len(next)), Offset: uint32(offset), Chunk: next[offset:min(len(next), offset+protocol.ChunkSize)]}})
 	}
-	log(1, machine.Command{Kind: machine.Ready, Module: module, Voter: 1})
-	log(1, machine.Command{Kind: machine.Activate, Module: module, Replaces: 1, At: midnight, Probation: protocol.Terms{Window: 10}})
-	log(midnight, machine.Command{Kind: machine.Call, Method: "crash"})
+	log(1, command.Command{Body: command.Ready{Module: module, Voter: 1}})
+	log(1, command.Command{Body: command.Activate{Module: module, Replaces: 1, At: midnight, Probation: protocol.Terms{Window: 10}}})
+	log(midnight, command.Command{Body: command.Call{Method: "crash"}})
 
 	until := End
 	until.Version = 2

@@ -10,7 +10,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // revocations keeps the names that this replica turns away in step with the released state.
@@ -31,7 +31,7 @@ func (n *Node) loadRevocations(folder string) {
 }
 
 // followRevocations runs on the loop, after anything that may have released a command.
-func (n *Node) followRevocations(catalog *machine.Catalog) {
+func (n *Node) followRevocations(catalog *lifecycle.Catalog) {
 	r := &n.revoked
 	if catalog == nil {
 		return
@@ -61,7 +61,7 @@ func (n *Node) followRevocations(catalog *machine.Catalog) {
 func (n *Node) Revocations() *cluster.Revocations { return &n.revoked.Revocations }
 
 // describeLostRevocations raises an alarm for each, until it is repeated or the replica restarts.
-func (n *Node) describeLostRevocations(s *status.Status, catalog *machine.Catalog) {
+func (n *Node) describeLostRevocations(s *status.Status, catalog *lifecycle.Catalog) {
 	if lost := n.revoked.lost.Load(); lost != nil {
 		for _, name := range *lost {
 			if _, repeated := catalog.Revoked[name]; !repeated {
@@ -73,7 +73,7 @@ func (n *Node) describeLostRevocations(s *status.Status, catalog *machine.Catalo
 
 // describeOrders says who signed the state's orders, whose signatures were checked before they were logged.
 // It raises an alarm for a promotion that a revocation has made void. One that a rotation has voided lives on in the voter's certificate.
-func (n *Node) describeOrders(s *status.Status, catalog *machine.Catalog) {
+func (n *Node) describeOrders(s *status.Status, catalog *lifecycle.Catalog) {
 	if n.credentials != nil {
 		s.RemovedWithKeys = n.credentials.RemovedWithKeys(catalog.Voters, catalog.NeverVoted)
 		s.Unremovable = n.credentials.Unremovable(catalog.Voters, catalog.NeverVoted)

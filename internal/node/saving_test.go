@@ -20,6 +20,8 @@ import (
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
 )
@@ -75,7 +77,7 @@ func startAlone(t *testing.T) (n *Node, file cluster.File, data string, log *com
 	must(t, cluster.Init(dir, file))
 	module, err := build.Module(t.Context(), "../server/servertest/testdata/v1")
 	must(t, err)
-	must(t, CreateDisks(dir, file, module, machine.Limits{}, release.Highest))
+	must(t, CreateDisks(dir, file, module, settings.Limits{}, release.Highest))
 	data, log = cluster.DataDir(dir, "a1"), &complaints{Handler: slog.DiscardHandler}
 	n, err = Start(Config{File: file, Self: 1, Data: data, Peers: peers, Log: slog.New(log), FeedBytes: 1 << 20})
 	must(t, err)
@@ -96,7 +98,7 @@ func TestASaveThatFailedIsTriedAgain(t *testing.T) {
 	}
 	list, err := file.FirstVoters().Apply(voters.Change{Step: voters.Admit, Member: voters.Member{Name: "a2", Site: "a", Client: "127.0.0.1:2", Peer: "127.0.0.1:3"}})
 	must(t, err)
-	for _, c := range []machine.Command{{Kind: machine.SetVoters, Voters: list}, {Kind: machine.Revoke, Name: "shop", By: "operator"}} {
+	for _, c := range []command.Command{{Body: command.SetVoters{Voters: list}}, {By: "operator", Body: command.Revoke{Name: "shop"}}} {
 		n.Submit(c.Append(nil), func(machine.Receipt, error) {})
 	}
 	eventually(t, "both saves have failed", func() bool {

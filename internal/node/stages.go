@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/order"
 )
 
@@ -36,7 +37,7 @@ func newStageTimers(registry *prometheus.Registry) (timers stageTimers) {
 // sample may give a bundle of calls a timeline. It samples calls and not bundles, since those are largest when waits are longest.
 func (timers *stageTimers) sample(b *order.Bundle, w *world) {
 	samples := (b.Count + rand.IntN(oneCallIn)) / oneCallIn
-	if samples == 0 || machine.KindOf(b.First()) != machine.Call {
+	if samples == 0 || command.KindOf(b.First()) != command.KindCall {
 		return
 	}
 	timeline, done := &order.Timeline{Arrived: w.Elapsed()}, b.Done

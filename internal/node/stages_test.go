@@ -8,11 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/order"
 )
 
-func bundleOf(kind machine.Kind, count int, done func()) order.Bundle {
-	b := order.Alone((&machine.Command{Kind: kind}).Append(nil), nil)
+func bundleOf(body command.Body, count int, done func()) order.Bundle {
+	b := order.Alone(command.Encode(body), nil)
 	b.Count, b.Done = count, func([]machine.Receipt, error) { done() }
 	return b
 }
@@ -21,22 +22,22 @@ func TestEveryAnsweredCallIsAsLikelyToBeTimed(t *testing.T) {
 	const calls = 640_000
 	w := &world{began: time.Now()}
 	for _, c := range []struct {
-		kind    machine.Kind
+		body    command.Body
 		bundled int
 		err     error
 		want    float64
 	}{
-		{machine.Call, 1, nil, calls / oneCallIn},
-		{machine.Call, 1000, nil, calls / oneCallIn},
-		{machine.Call, 1000, errStopping, 0},
-		{machine.Ping, 1, nil, 0},
+		{command.Call{}, 1, nil, calls / oneCallIn},
+		{command.Call{}, 1000, nil, calls / oneCallIn},
+		{command.Call{}, 1000, errStopping, 0},
+		{command.Ping{}, 1, nil, 0},
 	} {
 		timed, answered := 0, 0
 		var timers stageTimers
 		for stage := range timers {
 			timers[stage] = prometheus.ObserverFunc(func(float64) { timed++ })
 		}
-		bundle := bundleOf(c.kind, c.bundled, func() { answered += c.bundled })
+		bundle := bundleOf(c.body, c.bundled, func() { answered += c.bundled })
 		for range calls / c.bundled {
 			b := bundle
 			timers.sample(&b, w)
@@ -50,7 +51,7 @@ func TestEveryAnsweredCallIsAsLikelyToBeTimed(t *testing.T) {
 
 func BenchmarkTimingTheStages(b *testing.B) {
 	timers, w := newStageTimers(prometheus.NewRegistry()), &world{began: time.Now()}
-	bundle := bundleOf(machine.Call, 1, func() {})
+	bundle := bundleOf(command.Call{}, 1, func() {})
 	for b.Loop() {
 		one := bundle
 		timers.sample(&one, w)

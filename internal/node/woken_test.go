@@ -10,7 +10,7 @@ import (
 
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/node/transport"
 	"example.com/rulebook/internal/release"
 )
@@ -34,7 +34,7 @@ func TestAVoterThatHasJustWokenGivesAnObserverNoSnapshot(t *testing.T) {
 	check(cluster.Init(dir, file))
 	module, err := build.Module(t.Context(), "../server/servertest/testdata/v1")
 	check(err)
-	check(CreateDisks(dir, file, module, machine.Limits{}, release.Highest))
+	check(CreateDisks(dir, file, module, settings.Limits{}, release.Highest))
 	authority, err := cluster.LoadAuthority(filepath.Join(dir, cluster.AuthorityFolder))
 	check(err)
 	key, err := authority.Issue(file, "a1", cluster.Voter)

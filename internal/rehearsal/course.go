@@ -6,6 +6,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -13,8 +14,8 @@ import (
 // A course is one way in which the cluster may go on: under the active rules, or after what is being rehearsed.
 // The machine's own code runs its calls and steps, on copies of the entries.
 type course struct {
-	*machine.Catalog
-	loader machine.Loader
+	*lifecycle.Catalog
+	loader lifecycle.Loader
 	rules  *sandbox.Program // of its active version, in either engine
 }
 

@@ -9,6 +9,7 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -18,8 +19,8 @@ func (p *Participant) DryRun(r Request) (account *plan.Job, err error) {
 }
 
 // jobCommand leaves it to the machine to refuse a job that the rules lack.
-func (j *job) jobCommand() (c machine.Command, err error) {
-	c = machine.Command{Kind: machine.Job, Name: j.request.Job, JobID: fmt.Sprintf("dry run %x", j.cue)}
+func (j *job) jobCommand() (c command.Job, err error) {
+	c = command.Job{Name: j.request.Job, JobID: fmt.Sprintf("dry run %x", j.cue)}
 	rules := j.catalog.Active().Description
 	position, known := rules.Job(c.Name)
 	if !known {

@@ -10,6 +10,7 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/schema"
 )
@@ -18,7 +19,7 @@ import (
 // It names a field of the records such as balance, one of another table sim/account,
 // a row that only one of them has table:sim, and a due time timer:renew.
 type entryComparer struct {
-	registry  *machine.Registry
+	registry  *lifecycle.Registry
 	tables    []*tableComparer
 	timers    []*timerComparer
 	pairs     []pair // of them all
@@ -84,7 +85,7 @@ func (j *job) passComparer() *entryComparer {
 }
 
 // newEntryComparer is for old entries that have some stamp, and only the tables and timers that were known then.
-func newEntryComparer(next *machine.Catalog, known *machine.Registry, stamp uint32) *entryComparer {
+func newEntryComparer(next *lifecycle.Catalog, known *lifecycle.Registry, stamp uint32) *entryComparer {
 	c := &entryComparer{registry: next.Registry}
 	for id, t := range next.Tables {
 		switch {
@@ -177,7 +178,7 @@ func (c *entryComparer) keptBytes() int64 {
 	return int64(with - c.next.Size())
 }
 
-func decode(registry *machine.Registry, into *entry.Entry, r table.Record) error {
+func decode(registry *lifecycle.Registry, into *entry.Entry, r table.Record) error {
 	if !exists(r) {
 		into.Reset()
 	} else if err := registry.Decode(into, r); err != nil {

@@ -11,6 +11,8 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
 )
@@ -19,10 +21,10 @@ import (
 type job struct {
 	*Participant
 	request Request
-	command machine.Command // the activation, or the start of a job
-	catalog *machine.Catalog
+	command command.Body // the activation, or the start of a job
+	catalog *lifecycle.Catalog
 	// supposed is the catalog that would follow if the command were logged at the time activated.
-	supposed  *machine.Catalog
+	supposed  *lifecycle.Catalog
 	activated int64
 
 	active, next *sandbox.Program
@@ -38,9 +40,8 @@ type job struct {
 
 func newJob(p *Participant, r Request) (j *job, err error) {
 	j = &job{Participant: p, request: r, catalog: p.scene.Catalog().Unscheduled(), digest: xxh3.New()}
-	j.command = machine.Command{
-		Kind: machine.Activate, Module: r.Module, Replaces: r.Replaces, Repair: r.Repair, KeepOld: r.KeepOld, Probation: r.Probation, Rises: r.Rises,
-		VoidsSchedule: true, // The plan tells of that, as a block that can be forced.
+	j.command = command.Activate{
+		Module: r.Module, Replaces: r.Replaces, Repair: r.Repair, KeepOld: r.KeepOld, Probation: r.Probation, Rises: r.Rises, VoidsSchedule: true,
 	}
 	if r.Job != "" {
 		j.request = Request{Module: j.catalog.Active().Module, Job: r.Job, JobArgs: r.JobArgs}
@@ -55,11 +56,12 @@ func newJob(p *Participant, r Request) (j *job, err error) {
 }
 
 // check fails if the cluster would refuse a command, for longer than the running pass takes.
-func (j *job) check(command machine.Command) error {
-	if j.request.Scheduled {
-		command.At = math.MaxInt64
+func (j *job) check(body command.Body) error {
+	if activate, ok := body.(command.Activate); ok && j.request.Scheduled {
+		activate.At = math.MaxInt64
+		body = activate
 	}
-	receipt, err := j.scene.Try(j.host.Loader, command)
+	receipt, err := j.scene.Try(j.host.Loader, body)
 	if err != nil {
 		return err
 	}
@@ -71,7 +73,7 @@ func (j *job) check(command machine.Command) error {
 
 func (j *job) loadPrograms() (err error) {
 	load := func(h protocol.Hash) *sandbox.Program {
-		program, failure := j.host.Loader.Load(h, j.scene.Module(h))
+		program, failure := j.host.Loader.Load(h, j.catalog.ModuleWithHash(h))
 		err = errors.Join(err, failure)
 		return program
 	}
@@ -80,7 +82,7 @@ func (j *job) loadPrograms() (err error) {
 		j.before = j.catalog.Converted - 1
 	}
 	if j.request.Interpret && err == nil {
-		j.interpreted, err = sandbox.Load(j.scene.Module(j.request.Module), sandbox.Options{Interpreter: true, Screened: true, Workers: 1})
+		j.interpreted, err = sandbox.Load(j.catalog.ModuleWithHash(j.request.Module), sandbox.Options{Interpreter: true, Screened: true, Workers: 1})
 	}
 	return err
 }
@@ -88,7 +90,7 @@ func (j *job) loadPrograms() (err error) {
 // suppose has all that follows take the command to be logged at some time.
 func (j *job) suppose(time int64) (err error) {
 	j.activated = time
-	j.supposed, err = j.catalog.Suppose(j.command, j.scene.Module(j.request.Module), j.next.Description(), time)
+	j.supposed, err = j.catalog.Suppose(j.command, j.catalog.ModuleWithHash(j.request.Module), j.next.Description(), time)
 	return err
 }
 
@@ -99,12 +101,12 @@ func (j *job) changesLayouts() bool { return len(j.catalog.Converts(j.next.Descr
 
 func (j *job) repairsConversion() bool {
 	g := j.catalog.Migration
-	return j.request.Repair && g != nil && g.Kind == machine.Converting
+	return j.request.Repair && g != nil && g.Kind == lifecycle.Converting
 }
 
 // stoppedJob returns the name of the running job, if a repair would stop it.
 func (j *job) stoppedJob() string {
-	if g := j.catalog.Migration; !j.request.Repair || g == nil || g.Kind != machine.RunningJob {
+	if g := j.catalog.Migration; !j.request.Repair || g == nil || g.Kind != lifecycle.RunningJob {
 		return ""
 	}
 	name := j.catalog.Jobs[len(j.catalog.Jobs)-1].Name

@@ -10,6 +10,9 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/rehearsal/past"
 )
 
@@ -22,9 +25,9 @@ const (
 // Host is the replica that rehearses.
 type Host struct {
 	Name   string
-	Loader machine.Loader // keeps its programs until the participant leaves
-	Cores  int            // in all
-	Memory int64          // of its machine, or 0 if that is unknown
+	Loader lifecycle.Loader // keeps its programs until the participant leaves
+	Cores  int              // in all
+	Memory int64            // of its machine, or 0 if that is unknown
 	// Workers is the number of them that execute commands.
 	Workers int
 	// Aside runs work that may take seconds, so that it does not hold up commands.
@@ -38,7 +41,7 @@ type Request struct {
 	Repair    bool
 	KeepOld   bool
 	Probation protocol.Terms
-	Rises     machine.Rises
+	Rises     outcomes.Rises
 	Scheduled bool   // for some later time
 	Since     uint64 // the latest of the replicas' answers to Await
 	// Smallest is the voter with the least memory, which need not be one that rehearses.
@@ -58,7 +61,7 @@ func (r *Refused) Error() string { return r.Detail }
 // Abandon. One goroutine calls Await, Run and Leave, in that order.
 type Participant struct {
 	host   Host
-	cue    machine.ID
+	cue    command.ID
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	expiry *time.Timer
@@ -70,7 +73,7 @@ type Participant struct {
 }
 
 // NewParticipant returns a participant that lasts no longer than ctx.
-func NewParticipant(ctx context.Context, host Host, cue machine.ID) *Participant {
+func NewParticipant(ctx context.Context, host Host, cue command.ID) *Participant {
 	p := &Participant{host: host, cue: cue, shown: make(chan *past.Scene, 1)}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	p.expiry = time.AfterFunc(startWithin, func() { p.Abandon(errors.New("it took too long")) })
@@ -78,7 +81,7 @@ func NewParticipant(ctx context.Context, host Host, cue machine.ID) *Participant
 }
 
 // Cue returns the id of the ping at which the state is pinned.
-func (p *Participant) Cue() machine.ID { return p.cue }
+func (p *Participant) Cue() command.ID { return p.cue }
 
 // Show takes the scene, once.
 func (p *Participant) Show(scene *past.Scene) { p.shown <- scene }

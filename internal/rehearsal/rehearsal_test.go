@@ -17,6 +17,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/rehearsal/past"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
@@ -78,13 +79,13 @@ func newLedger(t *testing.T, version string, partitionBits, memoryBytes int) *le
 	return l
 }
 
-func (l *ledger) call(method, format string, args ...any) machine.Command {
+func (l *ledger) call(method, format string, args ...any) command.Command {
 	d := l.Catalog().Active().Description
 	i, _ := d.Method(method)
-	return machine.Command{Kind: machine.Call, Method: method, Args: must(d.Methods[i].Args.FromJSON(nil, fmt.Appendf(nil, format, args...)))}
+	return command.Command{Body: command.Call{Method: method, Args: must(d.Methods[i].Args.FromJSON(nil, fmt.Appendf(nil, format, args...)))}}
 }
 
-func (l *ledger) apply(commands ...machine.Command) {
+func (l *ledger) apply(commands ...command.Command) {
 	var encoded [][]byte
 	for _, c := range commands {
 		encoded = append(encoded, c.Append(nil))
@@ -102,9 +103,9 @@ func (l *ledger) stage(version string) protocol.Hash { return l.stageModule(lant
 func (l *ledger) stageModule(module []byte) protocol.Hash {
 	hash := protocol.HashOf(module)
 	for at := 0; at < len(module); at += protocol.ChunkSize {
-		l.apply(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+protocol.ChunkSize, len(module))]})
+		l.apply(command.Command{Body: command.Stage{Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+protocol.ChunkSize, len(module))]}})
 	}
-	l.apply(machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
+	l.apply(command.Command{Body: command.Ready{Module: hash, Voter: 1}})
 	return hash
 }
 
@@ -113,11 +114,11 @@ func (l *ledger) trade(batches int) {
 	account := func() int { return 1e11 + l.rand.IntN(1+l.rand.IntN(accounts+100)) }
 	for range batches {
 		topup := l.call("topup", `{"account": "%d", "amount": %d}`, account(), 1+l.rand.IntN(2e7))
-		topup.ID, topup.Deadline = machine.ID{1, byte(l.rand.Uint32()), byte(l.rand.Uint32()), byte(l.rand.Uint32())}, l.Time()+60e9
+		topup.ID, topup.Deadline = command.ID{1, byte(l.rand.Uint32()), byte(l.rand.Uint32()), byte(l.rand.Uint32())}, l.Time()+60e9
 		before := l.Index()
 		l.apply(topup, l.call("open", `{"account": "%d"}`, account()), topup,
 			l.call("charge", `{"account": "%d", "service": "sms", "units": 1, "zone": "europe"}`, account()),
-			machine.Command{Kind: machine.Call, Method: "unknown"}, machine.Command{Kind: machine.Sweep, Records: 1},
+			command.Command{Body: command.Call{Method: "unknown"}}, command.Command{Body: command.Sweep{Records: 1}},
 			l.call("transfer", `{"account": "%d", "to": "%d", "amount": 1000}`, account(), account()),
 			l.call("account", `{"account": "%d"}`, account()))
 		if l.rand.IntN(10) == 0 {
@@ -129,7 +130,7 @@ func (l *ledger) trade(batches int) {
 }
 
 func (l *ledger) participant(t *testing.T) (s *Participant, since uint64) {
-	s = NewParticipant(t.Context(), Host{Name: "test", Loader: loader{}, Cores: 8, Workers: 1, Aside: func(work func()) { work() }}, machine.ID{1})
+	s = NewParticipant(t.Context(), Host{Name: "test", Loader: loader{}, Cores: 8, Workers: 1, Aside: func(work func()) { work() }}, command.ID{1})
 	s.expiry.Stop() // some tests go past Run, and compile for longer than a participant would wait for it
 	t.Cleanup(s.Leave)
 	s.Show(l.memory.Scene(l.Machine, s.Cue()))
@@ -144,7 +145,7 @@ func TestReplayRepeatsHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := newLedger(t, "bad", 0, 1<<20)
 			if migrating {
-				l.apply(machine.Command{Kind: machine.Activate, Module: l.stage("v3"), Replaces: 1})
+				l.apply(command.Command{Body: command.Activate{Module: l.stage("v3"), Replaces: 1}})
 			}
 			next := l.stage(map[bool]string{false: "v2", true: "v3"}[migrating])
 			l.trade(1200)
@@ -174,8 +175,8 @@ func TestReplicasAgreeAndChangeNothing(t *testing.T) {
 			var participants []*Participant
 			for _, l := range ledgers {
 				if next == "v5" {
-					l.apply(machine.Command{Kind: machine.RaiseLevel, Level: release.Highest})
-					l.apply(machine.Command{Kind: machine.Activate, Module: l.stage("v3"), Replaces: 1})
+					l.apply(command.Command{Body: command.RaiseLevel{Level: release.Highest}})
+					l.apply(command.Command{Body: command.Activate{Module: l.stage("v3"), Replaces: 1}})
 				}
 				request.Module, request.Replaces = l.stage(next), l.Catalog().Active().Number
 				l.trade(300)
@@ -259,7 +260,7 @@ func TestASeatLastsJustSoLong(t *testing.T) {
 	request := Request{Module: l.stage("v2"), Replaces: 1, Since: l.Index()}
 	for want, runs := range map[time.Duration]bool{30 * time.Second: false, 29*time.Second + 10*time.Minute: true} {
 		synctest.Test(t, func(t *testing.T) {
-			s := NewParticipant(t.Context(), Host{Aside: func(work func()) { work() }}, machine.ID{1})
+			s := NewParticipant(t.Context(), Host{Aside: func(work func()) { work() }}, command.ID{1})
 			s.host.Loader = stalled{s}
 			defer s.Leave()
 			began := time.Now()

@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // keptRowBytes bounds what an entry needs to hold one more row, beside the row itself.
@@ -23,12 +24,12 @@ func (j *job) room(growth int64) plan.Quota {
 
 // couldKeep reports whether the cluster would also take the activation if it kept the old rows, at no cost to later ones. It needs the scene.
 func (j *job) couldKeep() bool {
-	command := j.command
-	command.KeepOld = true
-	if j.check(command) != nil {
+	activate := j.command.(command.Activate)
+	activate.KeepOld = true
+	if j.check(activate) != nil {
 		return false
 	}
-	keeping, err := j.catalog.Suppose(command, nil, j.next.Description(), j.scene.Time())
+	keeping, err := j.catalog.Suppose(activate, nil, j.next.Description(), j.scene.Time())
 	return err == nil && keeping.HasTablesToSpare()
 }
 

@@ -5,7 +5,8 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 )
 
@@ -16,14 +17,14 @@ func TestOldRowsAreKeptUnaskedOnlyWithAmpleRoom(t *testing.T) {
 	}{
 		"room": {func(*ledger) {}, true},
 		"small disks": {func(l *ledger) {
-			l.apply(machine.Command{Kind: machine.SetCeiling, Ceiling: machine.Ceiling{NewRecords: 3 * l.Usage().Quotas(&l.Catalog().Limits)[0].Used}})
+			l.apply(command.Command{Body: command.SetCeiling{Ceiling: settings.Ceiling{NewRecords: 3 * l.Usage().Quotas(&l.Catalog().Limits)[0].Used}}})
 		}, false},
 		"a large key": {func(l *ledger) {
 			l.apply(l.call("open", `{"account": "big", "region": %q, "in": %d}`, strings.Repeat("x", 40_000), day))
 		}, true},
 	} {
 		l := subscribers(t, day, "north", "south")
-		l.apply(machine.Command{Kind: machine.RaiseLevel, Level: release.LowestServed})
+		l.apply(command.Command{Body: command.RaiseLevel{Level: release.LowestServed}})
 		c.prepare(l)
 		if r := l.rehearse(t, "split", Request{}).Records; r.RoomToKeep != c.want || strings.Join(r.Tables, " ") != "record" {
 			t.Errorf("with %s, it says %+v", name, r)

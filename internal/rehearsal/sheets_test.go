@@ -5,6 +5,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sheet"
 )
@@ -22,7 +23,7 @@ func TestNoUpgradeEmptiesASheetUnasked(t *testing.T) {
 		module []byte
 		active uint32
 	}{{bare, 1}, {with("prefix,price"), 2}, {bare, 3}} {
-		activate := machine.Command{Kind: machine.Activate, Module: l.stageModule(step.module), Replaces: l.Catalog().Active().Number}
+		activate := command.Command{Body: command.Activate{Module: l.stageModule(step.module), Replaces: l.Catalog().Active().Number}}
 		if l.apply(activate); l.Catalog().Active().Number != step.active {
 			t.Fatalf("after upgrade %d, version %d is active, want %d", i+1, l.Catalog().Active().Number, step.active)
 		}

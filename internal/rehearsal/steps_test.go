@@ -11,6 +11,8 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 )
 
@@ -101,14 +103,14 @@ func TestATimerThatFailsUnderBothVersionsOnlyWarns(t *testing.T) {
 func TestARetriedTimerChangesNoTotalOfTheUpgrade(t *testing.T) {
 	for _, repair := range []bool{false, true} {
 		l := subscribers(t, 1, "atlantis")
-		l.apply(machine.Command{Kind: machine.Wake, Key: []byte("atlantis")})
+		l.apply(command.Command{Body: command.Wake{Key: []byte("atlantis")}})
 		p := l.rehearse(t, "dearer", Request{Repair: repair})
 		wantText(t, fmt.Sprint(p.Blocks, p.Timers.Totals), "[] [{money 0 -24 1}]")
 	}
 	l := subscribers(t, 1000, "lemuria")
-	l.apply(machine.Command{Kind: machine.Activate, Module: l.stageModule(plansModule("dearer")), Replaces: 1})
+	l.apply(command.Command{Body: command.Activate{Module: l.stageModule(plansModule("dearer")), Replaces: 1}})
 	for range 1000 {
-		l.apply(machine.Command{Kind: machine.Ping})
+		l.apply(command.Command{Body: command.Ping{}})
 	}
 	// This conversion loses a bonus of 7. The fee of 10 comes after it.
 	p := l.rehearse(t, "split", Request{})
@@ -125,7 +127,7 @@ func TestTableAndTimerMeetAVersionThatLacksThemInThePlan(t *testing.T) {
 func TestThePlanWarnsOfARepairThatStopsTheJob(t *testing.T) {
 	for _, repair := range []bool{false, true} {
 		l := subscribers(t, 40*day, "north")
-		l.apply(machine.Command{Kind: machine.Job, Name: "goodwill", JobID: "1", Args: []byte{8, 10}})
+		l.apply(command.Command{Body: command.Job{Name: "goodwill", JobID: "1", Args: []byte{8, 10}}})
 		renamed := bytes.ReplaceAll(plansModule("v1"), []byte("goodwill"), []byte("kindness"))
 		p := l.rehearseModule(t, renamed, Request{Repair: repair})
 		if strings.Contains(fmt.Sprint(p.Warnings), `the repair lacks the running job "goodwill", and so stops it`) != repair {
@@ -151,16 +153,16 @@ func TestThePlanSaysWhatKeepingCosts(t *testing.T) {
 	for _, keep := range []bool{false, true} {
 		l := subscribers(t, day, "north", "south")
 		p := l.rehearse(t, "split", Request{KeepOld: keep})
-		l.apply(machine.Command{Kind: machine.Activate, Module: p.Next.Module, Replaces: 1, KeepOld: keep})
+		l.apply(command.Command{Body: command.Activate{Module: p.Next.Module, Replaces: 1, KeepOld: keep}})
 		for l.Catalog().Migration != nil {
-			l.apply(machine.Command{Kind: machine.Sweep, Records: 100})
+			l.apply(command.Command{Body: command.Sweep{Records: 100}})
 		}
 		if after[keep] = used(l); p.Records.Quota.After != used(l) || p.Records.KeptBytes != after[keep]-after[false] || !p.Fits() {
 			t.Errorf("the plan says %+v with %d bytes kept, and the records came to %v", p.Records.Quota, p.Records.KeptBytes, after)
 		}
 	}
 	l := subscribers(t, day, "north", "south")
-	l.apply(machine.Command{Kind: machine.SetCeiling, Ceiling: machine.Ceiling{NewRecords: after[true] - 1}})
+	l.apply(command.Command{Body: command.SetCeiling{Ceiling: settings.Ceiling{NewRecords: after[true] - 1}}})
 	if !l.rehearse(t, "split", Request{}).Fits() || l.rehearse(t, "split", Request{KeepOld: true}).Fits() {
 		t.Errorf("the disks have room for the rewrite but not for the old rows, of %v, and the plans say otherwise", after)
 	}
@@ -171,7 +173,7 @@ func TestReplayRepeatsHistoryAmongTimers(t *testing.T) {
 	l := subscribers(t, 0)
 	for i := range 300 {
 		key := func() string { return fmt.Sprint("k", l.rand.IntN(i+1)) }
-		l.apply(l.call("open", `{"account": "k%d", "in": %d}`, i, l.rand.IntN(100)), machine.Command{Kind: machine.Wake, Key: []byte(key())},
+		l.apply(l.call("open", `{"account": "k%d", "in": %d}`, i, l.rand.IntN(100)), command.Command{Body: command.Wake{Key: []byte(key())}},
 			l.call("pay", `{"account": %q, "amount": 31}`, key()), l.call("balance", `{"account": %q}`, key()))
 		if i == 100 {
 			l.memory.Forget(l.Machine)
@@ -190,7 +192,7 @@ func TestReplayRepeatsHistoryAmongTimers(t *testing.T) {
 
 func TestAJobsDryRun(t *testing.T) {
 	l := subscribers(t, 1, "north", "south", "atlantis")
-	l.apply(machine.Command{Kind: machine.Ping}) // The renewals are now due, and come before the job.
+	l.apply(command.Command{Body: command.Ping{}}) // The renewals are now due, and come before the job.
 	try := func(name, args string) (*plan.Job, error) {
 		participant, since := l.participant(t)
 		return participant.DryRun(Request{Job: name, JobArgs: args, Since: since})
@@ -225,14 +227,16 @@ func TestARehearsalBesideAPassOrAScheduleFindsNoFalseDifference(t *testing.T) {
 		{"a schedule", "v1", false, "[{timer:renew 4 4 0 0 []}]"},
 	} {
 		l := subscribers(t, day, "north", "south")
-		command := machine.Command{Kind: machine.Activate, Module: l.stageModule(plansModule(c.rules)), Replaces: 1}
+		activate := command.Activate{Module: l.stageModule(plansModule(c.rules)), Replaces: 1}
+		cmd := command.Command{Body: activate}
 		switch c.beside {
 		case "a job":
-			command = machine.Command{Kind: machine.Job, Name: "goodwill", JobID: "1", Args: []byte{8, 10}}
+			cmd = command.Command{Body: command.Job{Name: "goodwill", JobID: "1", Args: []byte{8, 10}}}
 		case "a schedule":
-			command.At = 1.8e18 + day*1e6
+			activate.At = 1.8e18 + day*1e6
+			cmd.Body = activate
 		}
-		l.apply(command)
+		l.apply(cmd)
 		l.apply(l.call("pay", `{"account": "north", "amount": 60}`))
 		p := l.rehearse(t, c.rules, Request{Repair: c.repair})
 		if w := p.Commands.Writes; w.Compared != 1 || w.Differ > 0 || w.Events[0].Differ > 0 || p.Timers.Differ > 0 || fmt.Sprint(p.Timers.Steps) != c.steps {
@@ -245,12 +249,12 @@ func TestARehearsalBesideAPassOrAScheduleFindsNoFalseDifference(t *testing.T) {
 func TestARehearsalLooksPastAScheduleThatAwaitsVotes(t *testing.T) {
 	l := emptyLedger(t, machine.Genesis{Module: plansModule("v1"), Level: int(release.Entries), Voters: 3}, machine.Options{}, 1<<20)
 	scheduled, same := l.stageModule(plansModule("dearer")), l.stageModule(plansModule("v1"))
-	l.apply(machine.Command{Kind: machine.Ready, Module: scheduled, Voter: 2}, machine.Command{Kind: machine.Ready, Module: same, Voter: 2})
+	l.apply(command.Command{Body: command.Ready{Module: scheduled, Voter: 2}}, command.Command{Body: command.Ready{Module: same, Voter: 2}})
 	l.apply(l.call("open", `{"account": "ann", "in": 1100}`))
-	l.apply(machine.Command{Kind: machine.Activate, Module: scheduled, Replaces: 1, At: l.Time() + 1e9})
-	l.apply(machine.Command{Kind: machine.Ready, Module: scheduled, Voter: 2, Incapable: true})
+	l.apply(command.Command{Body: command.Activate{Module: scheduled, Replaces: 1, At: l.Time() + 1e9}})
+	l.apply(command.Command{Body: command.Ready{Module: scheduled, Voter: 2, Incapable: true}})
 	for range 1200 {
-		l.apply(machine.Command{Kind: machine.Ping})
+		l.apply(command.Command{Body: command.Ping{}})
 	}
 	p := l.rehearse(t, "v1", Request{})
 	wantText(t, fmt.Sprint(l.Catalog().Holds(l.Time()), p.Timers.Steps, p.Timers.Totals, p.Voids != nil), "true [{timer:renew 1 1 0 0 []}] [{money -10 -10 0}] true")

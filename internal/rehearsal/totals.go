@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -43,7 +44,7 @@ func (j *job) totalsOf(version uint32) (shared, dropped []string) {
 // A counter gives a stored entry's shares of some totals.
 type counter struct {
 	*machine.Counter
-	registry *machine.Registry
+	registry *lifecycle.Registry
 	entry    entry.Entry
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 )
 
@@ -16,7 +17,7 @@ func wallets(t *testing.T, later ...string) *ledger {
 	l.apply(l.call("fill", `{"account": "ann"}`))
 	l.memory.Forget(l.Machine)
 	for _, version := range later {
-		l.apply(machine.Command{Kind: machine.Activate, Module: l.stageModule(walletModule(version)), Replaces: l.Catalog().Active().Number})
+		l.apply(command.Command{Body: command.Activate{Module: l.stageModule(walletModule(version)), Replaces: l.Catalog().Active().Number}})
 	}
 	return l
 }
@@ -48,10 +49,10 @@ func TestATotalCountsTheRowsOfATableThatTheActiveRulesLack(t *testing.T) {
 func TestAKeyThatIsCatchingUpIsConvertedAndCounted(t *testing.T) {
 	for _, repair := range []bool{false, true} {
 		l := subscribers(t, 1, "mercury")
-		must(0, l.Apply(l.Time()+10_000e9, [][]byte{(&machine.Command{Kind: machine.Ping}).Append(nil)}, func(int, *machine.Receipt) {}))
+		must(0, l.Apply(l.Time()+10_000e9, [][]byte{command.Encode(command.Ping{})}, func(int, *machine.Receipt) {}))
 		if l.memory.Forget(l.Machine); repair {
-			l.apply(machine.Command{Kind: machine.RaiseLevel, Level: uint32(release.StepsKeepTheirPlaces)})
-			l.apply(machine.Command{Kind: machine.Activate, Module: l.stageModule(plansModule("split")), Replaces: 1})
+			l.apply(command.Command{Body: command.RaiseLevel{Level: uint32(release.StepsKeepTheirPlaces)}})
+			l.apply(command.Command{Body: command.Activate{Module: l.stageModule(plansModule("split")), Replaces: 1}})
 		}
 		r := l.rehearse(t, "split", Request{Repair: repair}).Records
 		wantText(t, fmt.Sprint(r.Uncounted, r.Totals[0].Compared, r.Totals[0].Changed, r.Events), "0 2 0 map[gift:1]")

@@ -11,6 +11,7 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -18,7 +19,7 @@ import (
 // A trial takes entries through the upgrade or the job, one at a time.
 type trial struct {
 	*runner
-	next *machine.Catalog
+	next *lifecycle.Catalog
 	now  int64
 	// earlier runs the steps that are outstanding already. It is nil in a repair, which takes those over.
 	earlier *machine.Settler
@@ -125,7 +126,7 @@ func (t *trial) countKept(into *tally) {
 	converted := slices.ContainsFunc(old.Rows, func(r entry.Row) bool { return slices.Contains(t.next.Migration.Tables, r.Table) })
 	into.keptBytes += kept
 	into.unkept += uint64(oneIf(converted && kept == 0))
-	into.crowded += uint64(oneIf(!t.next.HasRoomToKeep(old)))
+	into.crowded += uint64(oneIf(!machine.HasRoomToKeep(t.next, old)))
 }
 
 // runPass takes an entry through the conversion or the job, if there is one.

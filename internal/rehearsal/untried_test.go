@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 )
 
@@ -44,8 +45,8 @@ func TestTheTimersOfLargeKeysAreAllFollowed(t *testing.T) {
 // The key's timer has run every second, so its call was answered only after some tries.
 func TestARepairsPlanKnowsWhatWasAnsweredAndWhichTimersKeepTheirCode(t *testing.T) {
 	l := subscribers(t, 1, "mercury", "north")
-	l.apply(machine.Command{Kind: machine.RaiseLevel, Level: release.Highest})
-	split := machine.Command{Kind: machine.Activate, Module: l.stageModule(plansModule("split")), Replaces: 1}
+	l.apply(command.Command{Body: command.RaiseLevel{Level: release.Highest}})
+	split := command.Command{Body: command.Activate{Module: l.stageModule(plansModule("split")), Replaces: 1}}
 	must(0, l.Apply(l.Time()+3000e9, [][]byte{split.Append(nil)}, nil))
 	l.memory.Forget(l.Machine)
 	tries := 0
@@ -63,7 +64,7 @@ func TestARepairsPlanKnowsThatAStuckRecordWasDeleted(t *testing.T) {
 	bank := func(name string) []byte { return variantIn("../machine/testdata/rules", name) }
 	l := emptyLedger(t, machine.Genesis{Module: bank("whole"), Level: release.Highest}, machine.Options{}, 1<<20)
 	l.apply(l.call("set", `{"key": "a", "note": "panic"}`), l.call("set", `{"key": "b"}`))
-	l.apply(machine.Command{Kind: machine.Activate, Module: l.stageModule(bank("tenths")), Replaces: 1})
+	l.apply(command.Command{Body: command.Activate{Module: l.stageModule(bank("tenths")), Replaces: 1}})
 	l.apply(l.call("remove", `{"key": "a"}`))
 	m := l.rehearseModule(t, bank("fixed"), Request{Repair: true}).Commands.Methods[0]
 	wantText(t, fmt.Sprint(m.Calls, m.WereOK, m.Differ), "1 1 0")

@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/words"
 )
@@ -110,7 +111,7 @@ func TestThePlanShowsWhatCallsWrite(t *testing.T) {
 
 func TestAnUpgradeThatVoidsAScheduleIsBlocked(t *testing.T) {
 	l := purses(t, "set ada 7")
-	l.apply(machine.Command{Kind: machine.Activate, Module: l.stageModule(moduleIn("testdata/purse/finer")), Replaces: 1, At: l.Time() + int64(time.Hour)})
+	l.apply(command.Command{Body: command.Activate{Module: l.stageModule(moduleIn("testdata/purse/finer")), Replaces: 1, At: l.Time() + int64(time.Hour)}})
 	account := l.account(t, "testdata/purse/faulty")
 	if got := findings(plan.Judge([]*plan.Plan{account})); !strings.HasPrefix(got, "blocked\nschedule_voided: purse v2 is scheduled for ") {
 		t.Errorf("for other rules, got %s", got)
@@ -144,7 +145,7 @@ func TestNoneOfLanternasUpgradesIsBlocked(t *testing.T) {
 	l := newLedger(t, "v1", 0, 8<<20)
 	for _, next := range []string{"v2", "v3", "v4", "v5"} {
 		if next == "v5" {
-			l.apply(machine.Command{Kind: machine.RaiseLevel, Level: release.Highest})
+			l.apply(command.Command{Body: command.RaiseLevel{Level: release.Highest}})
 		}
 		l.trade(200)
 		p := plan.Judge([]*plan.Plan{l.account(t, "../../examples/lanterna/"+next)})
@@ -152,9 +153,9 @@ func TestNoneOfLanternasUpgradesIsBlocked(t *testing.T) {
 			t.Errorf("for %s, %d calls were compared, and it is %s", next, w.Compared, findings(p))
 		}
 		t.Logf("%s: %s", next, findings(p))
-		l.apply(machine.Command{Kind: machine.Activate, Module: l.stage(next), Replaces: l.Catalog().Active().Number})
+		l.apply(command.Command{Body: command.Activate{Module: l.stage(next), Replaces: l.Catalog().Active().Number}})
 		for l.Catalog().Migration != nil {
-			l.apply(machine.Command{Kind: machine.Sweep})
+			l.apply(command.Command{Body: command.Sweep{}})
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/attest"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -22,7 +22,7 @@ const (
 
 // attesting is what a voter remembers of the attestations that it has sent.
 type attesting struct {
-	attestedCatalog *machine.Catalog // as of the latest
+	attestedCatalog *lifecycle.Catalog // as of the latest
 	waryUntil       time.Duration
 	toldLatest      consensus.Set                           // the members that were sent that one
 	toldAt          [consensus.MostVoters + 1]time.Duration // by member: when it was last sent any

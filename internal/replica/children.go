@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/tree"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -46,7 +47,7 @@ func (r *Replica) FromChild(name string, u tree.Up) {
 		r.feeder.Drop(name)
 	}
 	if u.Term != 0 && wire.ValidParcels(u.Parcels, mayComeFromObserver) {
-		r.intake.Carry(wire.Parcels{Term: u.Term, Data: wire.Stamp(u.Parcels, machine.AppendStamp(nil, name), mostCarriedBytes)})
+		r.intake.Carry(wire.Parcels{Term: u.Term, Data: wire.Stamp(u.Parcels, command.AppendStamp(nil, name), mostCarriedBytes)})
 	}
 	if u.Aside == nil || r.loop.Ticks() < r.testifyAt {
 		return
@@ -61,8 +62,8 @@ func (r *Replica) FromChild(name string, u tree.Up) {
 
 // mayComeFromObserver gives an observer a caller's rights, and no more. It cannot change
 // the rules, halt the voters with a command that they cannot read, or pass for one of them.
-func mayComeFromObserver(boot uint64, command []byte) bool {
-	return wire.IsObserverBoot(boot) && machine.IsCallOrPing(command)
+func mayComeFromObserver(boot uint64, cmd []byte) bool {
+	return wire.IsObserverBoot(boot) && command.IsCallOrPing(cmd)
 }
 
 // LostChild reports that an observer's connection has ended.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // Copies tells resends from lost commands in a stretch of the log that cannot be replayed.
@@ -28,7 +29,7 @@ type Copies struct {
 // turn is one number of one sequence.
 type turn struct {
 	by     string
-	id     machine.ID
+	id     command.ID
 	number uint64
 }
 
@@ -115,7 +116,7 @@ func (cs *Copies) RanAfter(encoded []byte) []uint64 {
 
 // inTurn reports whether to judge a copy. A sequence sends many calls at once, and all after a refused one are refused too.
 // So it passes over a copy that comes before the previous number's, as long as another is to come.
-func (cs *Copies) inTurn(c *machine.Command, mayHave bool) bool {
+func (cs *Copies) inTurn(c *command.Command, mayHave bool) bool {
 	t := turn{c.By, c.ID, c.Sequence}
 	u, pending := cs.turns[t]
 	if !pending {
@@ -131,7 +132,7 @@ func (cs *Copies) inTurn(c *machine.Command, mayHave bool) bool {
 }
 
 // ran says what a copy's deadline and the receipts show.
-func (cs *Copies) ran(index uint64, c *machine.Command) (mayHave, did bool) {
+func (cs *Copies) ran(index uint64, c *command.Command) (mayHave, did bool) {
 	if c.Deadline < cs.time {
 		return false, false
 	}
@@ -151,12 +152,12 @@ func (cs *Copies) ran(index uint64, c *machine.Command) (mayHave, did bool) {
 	return least <= free, false // or its own receipt would still have been there
 }
 
-func (e *earlier) note(index uint64, c *machine.Command, time int64) {
+func (e *earlier) note(index uint64, c *command.Command, time int64) {
 	_, most := c.Remembered(time)
 	e.index, e.until = index, max(e.until, most)
 }
 
-func (cs *Copies) of(c machine.Command) *earlier {
+func (cs *Copies) of(c command.Command) *earlier {
 	key := keyOfCopies(c)
 	if cs.earlier == nil {
 		cs.earlier = map[[sha256.Size]byte]*earlier{}
@@ -168,13 +169,13 @@ func (cs *Copies) of(c machine.Command) *earlier {
 }
 
 // parseNamed gives a successor's command as if the stem of its name had sent it.
-func parseNamed(encoded []byte) (c machine.Command, named bool) {
+func parseNamed(encoded []byte) (c command.Command, named bool) {
 	err := c.Parse(encoded)
 	c.By, _, _ = strings.Cut(c.By, string(protocol.SuccessorMark))
-	return c, err == nil && c.ID != machine.ID{}
+	return c, err == nil && c.ID != command.ID{}
 }
 
-func keyOfCopies(c machine.Command) [sha256.Size]byte {
+func keyOfCopies(c command.Command) [sha256.Size]byte {
 	c.Deadline, c.Life, c.Grace = 0, 0, false // a resend may name others
 	return sha256.Sum256(c.Append(nil))
 }

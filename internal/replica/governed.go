@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/replica/members"
@@ -142,7 +142,7 @@ func (r *voting) sweeping() bool {
 		return false
 	}
 	c := r.applier.Head().Catalog
-	return c.Sweeping() && (c.Migration.Kind == machine.Dropping || r.advice.Room().Admits(true))
+	return c.Sweeping() && (c.Migration.Kind == lifecycle.Dropping || r.advice.Room().Admits(true))
 }
 
 // pace turns the plan into bounds for the leader's queue, by the latest attestations.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/loop"
 	"example.com/rulebook/internal/replica/wire"
@@ -38,13 +40,18 @@ type LostCommand struct {
 
 // Describe fills in a command whose Time, Final and Index are set, as far as they are known. receipt may be nil.
 // It reports false for a command that only reads, or is the replicas' own housekeeping.
-func (l *LostCommand) Describe(catalog *machine.Catalog, encoded []byte, receipt *machine.Receipt) bool {
-	var c machine.Command
-	if c.Parse(encoded) != nil || slices.Contains([]machine.Kind{machine.Ping, machine.Stage, machine.Ready, machine.Sweep, machine.Wake, machine.SetCeiling, machine.NoteOutlet}, c.Kind) {
+func (l *LostCommand) Describe(catalog *lifecycle.Catalog, encoded []byte, receipt *machine.Receipt) bool {
+	var c command.Command
+	if c.Parse(encoded) != nil {
 		return false
 	}
-	l.Kind, l.Caller, l.Method, l.Sequence = c.Kind.String(), c.By, c.Method, c.Sequence
-	if c.ID != (machine.ID{}) {
+	switch c.Body.(type) {
+	case command.Ping, command.Stage, command.Ready, command.Sweep, command.Wake, command.SetCeiling, command.NoteOutlet:
+		return false
+	}
+	call, _ := c.Body.(command.Call)
+	l.Kind, l.Caller, l.Method, l.Sequence = c.Kind().String(), c.By, call.Method, c.Sequence
+	if c.ID != (command.ID{}) {
 		l.ID = hex.EncodeToString(c.ID[:])
 	}
 	if receipt != nil {
@@ -54,21 +61,21 @@ func (l *LostCommand) Describe(catalog *machine.Catalog, encoded []byte, receipt
 	for l.Index != 0 && ruled > 0 && catalog.Versions[ruled].First > l.Index {
 		ruled--
 	}
-	method := catalog.Versions[ruled].Description.Find(c.Method)
+	method := catalog.Versions[ruled].Description.Find(call.Method)
 	if method != nil {
-		l.Args, _ = method.Args.ToJSON(nil, c.Args)
+		l.Args, _ = method.Args.ToJSON(nil, call.Args)
 		if receipt != nil && receipt.Outcome != machine.Failed {
 			l.Reply, _ = method.Reply.ToJSON(nil, receipt.Reply)
 		}
 	}
-	if terms := termsOf(&c, catalog.Versions[ruled].Description); terms != nil {
+	if terms := termsOf(c.Body, catalog.Versions[ruled].Description); terms != nil {
 		l.Args, _ = json.Marshal(terms) // plain data cannot fail
 	}
 	if l.Args == nil {
-		l.RawArgs = slices.Clone(c.Args)
+		l.RawArgs = slices.Clone(call.Args)
 	}
 	// Without an index, any version may have run it.
-	wrote := func(v machine.Version) bool { m := v.Description.Find(c.Method); return m != nil && !m.ReadOnly }
+	wrote := func(v lifecycle.Version) bool { m := v.Description.Find(call.Method); return m != nil && !m.ReadOnly }
 	return method == nil || !method.ReadOnly || l.Index == 0 && slices.ContainsFunc(catalog.Versions, wrote)
 }
 
@@ -151,7 +158,7 @@ func (r *Replica) recordDropped() {
 	})
 }
 
-func describeBatches(catalog *machine.Catalog, batches []consensus.Batch) (commands []LostCommand) {
+func describeBatches(catalog *lifecycle.Catalog, batches []consensus.Batch) (commands []LostCommand) {
 	for i := 1; i < len(batches); i++ {
 		if b := batches[i]; b.Index != batches[i-1].Index+1 || b.Term < batches[i-1].Term { // a second override dropped the rest
 			return append(describeBatches(catalog, batches[:i]), describeBatches(catalog, batches[i:])...)

@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 func TestASuccessorsResendIsKnownForOne(t *testing.T) {
 	for _, sequence := range []uint64{0, 1} {
 		sentBy := func(name string) []byte {
-			return (&machine.Command{Kind: machine.Call, ID: machine.ID{1}, Sequence: sequence, By: name, Method: "add", Deadline: int64(time.Minute)}).Append(nil)
+			return (&command.Command{ID: command.ID{1}, Sequence: sequence, By: name, Deadline: int64(time.Minute), Body: command.Call{Method: "add"}}).Append(nil)
 		}
 		copies, lost := Copies{Whole: true}, LostCommand{Index: 2, Time: time.Unix(1, 0)}
 		copies.Expect(sentBy("shop+2"))
@@ -24,7 +24,7 @@ func TestASuccessorsResendIsKnownForOne(t *testing.T) {
 // A batch may be stamped earlier than the one before it, as after a change of leader.
 func TestALostCommandHasTheTimeAtWhichItRan(t *testing.T) {
 	var copies Copies
-	ping, lost := (&machine.Command{Kind: machine.Ping}).Append(nil), LostCommand{Time: time.Unix(0, 300)}
+	ping, lost := command.Encode(command.Ping{}), LostCommand{Time: time.Unix(0, 300)}
 	copies.Kept(1, 1000, ping)
 	if copies.Lost(&lost, ping); lost.Time.UnixNano() != 1000 {
 		t.Errorf("its time is %d", lost.Time.UnixNano())

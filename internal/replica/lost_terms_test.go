@@ -7,7 +7,10 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/voters"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/outcomes"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -22,25 +25,25 @@ func TestALostDecisionSaysHowToRepeatIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	catalog := &machine.Catalog{Versions: []machine.Version{{Description: rules}}}
-	for want, c := range map[string]machine.Command{
-		`{"args":{"amount":42},"id":"outage-7","name":"goodwill"}`: {Kind: machine.Job, Name: "goodwill", JobID: "outage-7", Args: credit},
-		`{"id":"later","name":"unknown","raw_args":"AQ=="}`:        {Kind: machine.Job, Name: "unknown", JobID: "later", Args: []byte{1}},
-		`{"at":"1970-01-02T00:00:00Z","keep_old":true,"module":"ab00`: {
-			Kind: machine.Activate, Module: protocol.Hash{0xab}, Replaces: 1, KeepOld: true, At: int64(24 * time.Hour),
-		},
-		`"probation":{"window":50,"allowed":5}`: {Kind: machine.Activate, Probation: protocol.Terms{Window: 50, Allowed: 5}},
-		`"expect_rise":"topup"`:                 {Kind: machine.Activate, Probation: protocol.UsualTerms, Rises: machine.UsualRises(protocol.UsualTerms, "topup")},
-		`{"replaces":3}`:                        {Kind: machine.Rollback, Replaces: 3},
-		`{"name":"record@1"}`:                   {Kind: machine.DropTable, Name: "record@1"},
-		`"records":1024`:                        {Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1024}},
-		`{"calls":["shop:topup"]}`:              {Kind: machine.SetRelays, Relays: []string{"shop:topup"}},
-		`{"level":5}`:                           {Kind: machine.RaiseLevel, Level: 5},
-		`{"patience":"30m0s"}`:                  {Kind: machine.SetPatience, Patience: voters.Patience(30 * time.Minute)},
+	catalog := &lifecycle.Catalog{Versions: []lifecycle.Version{{Description: rules}}}
+	for want, c := range map[string]command.Command{
+		`{"args":{"amount":42},"id":"outage-7","name":"goodwill"}`: {Body: command.Job{Name: "goodwill", JobID: "outage-7", Args: credit}},
+		`{"id":"later","name":"unknown","raw_args":"AQ=="}`:        {Body: command.Job{Name: "unknown", JobID: "later", Args: []byte{1}}},
+		`{"at":"1970-01-02T00:00:00Z","keep_old":true,"module":"ab00`: {Body: command.Activate{
+			Module: protocol.Hash{0xab}, Replaces: 1, KeepOld: true, At: int64(24 * time.Hour),
+		}},
+		`"probation":{"window":50,"allowed":5}`: {Body: command.Activate{Probation: protocol.Terms{Window: 50, Allowed: 5}}},
+		`"expect_rise":"topup"`:                 {Body: command.Activate{Probation: protocol.UsualTerms, Rises: outcomes.UsualRises(protocol.UsualTerms, "topup")}},
+		`{"replaces":3}`:                        {Body: command.Rollback{Replaces: 3}},
+		`{"name":"record@1"}`:                   {Body: command.DropTable{Name: "record@1"}},
+		`"records":1024`:                        {Body: command.SetQuotas{Quotas: settings.Quotas{Records: 1024}}},
+		`{"calls":["shop:topup"]}`:              {Body: command.SetRelays{Relays: []string{"shop:topup"}}},
+		`{"level":5}`:                           {Body: command.RaiseLevel{Level: 5}},
+		`{"patience":"30m0s"}`:                  {Body: command.SetPatience{Patience: voters.Patience(30 * time.Minute)}},
 	} {
 		var lost LostCommand
 		if !lost.Describe(catalog, c.Append(nil), nil) || !strings.Contains(string(lost.Args), want) {
-			t.Errorf("a lost %v is listed with %s, want %s", c.Kind, lost.Args, want)
+			t.Errorf("a lost %v is listed with %s, want %s", c.Kind(), lost.Args, want)
 		}
 	}
 }

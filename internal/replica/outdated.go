@@ -8,6 +8,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -65,11 +66,11 @@ func (r *Replica) holdOnRaise() hold {
 
 // admits lets through the commands that end a hold, and the plain ping with which a client begins.
 func (h hold) admits(encoded []byte) bool {
-	var c machine.Command
+	var c command.Envelope
 	if !h.takesRemedies || c.Parse(encoded) != nil {
 		return false
 	}
-	return c.Kind == machine.SetRelays || c.Kind == machine.RaiseLevel || c.Kind == machine.Ping && c.ID == machine.ID{}
+	return c.Kind == command.KindSetRelays || c.Kind == command.KindRaiseLevel || c.Kind == command.KindPing && c.ID == command.ID{}
 }
 
 // awaitingRaise refuses commands while the state is outdated.
@@ -99,9 +100,9 @@ func (r *Replica) outdatedAlarm() string {
 
 // awaitingOldSchedule refuses a call that could run the old version after the time of a schedule which waits behind a migration.
 // Only levels 1 and 2 accepted such a schedule. No call takes longer than protocol.Grace to reach the log.
-func (r *Replica) awaitingOldSchedule(command []byte) *Unserved {
+func (r *Replica) awaitingOldSchedule(cmd []byte) *Unserved {
 	c := r.Catalog()
-	if c == nil || !c.ScheduleAwaitsMigration() || machine.KindOf(command) != machine.Call || r.Now().Add(protocol.Grace).UnixNano() < c.Schedule.At {
+	if c == nil || !c.ScheduleAwaitsMigration() || command.KindOf(cmd) != command.KindCall || r.Now().Add(protocol.Grace).UnixNano() < c.Schedule.At {
 		return nil
 	}
 	return r.unserved(protocol.Joining, "takes no call, since "+scheduleAlarm(c))
@@ -152,7 +153,7 @@ func (r *voting) raiseOutdated() {
 	r.nextRaise = now + nudgeEvery
 	to := max(from+1, stopover)
 	r.Log.Warn("raising the format level, since this release does not serve at it", "from", from, "to", to)
-	raise := machine.Command{Kind: machine.RaiseLevel, Level: uint32(to)}
+	raise := command.Command{Body: command.RaiseLevel{Level: uint32(to)}}
 	r.intake.Admit(raise.Append(nil), func(machine.Receipt, error) {})
 }
 

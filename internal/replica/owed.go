@@ -5,7 +5,8 @@ import (
 	"slices"
 
 	"example.com/rulebook/api/voters"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // An override may lose revocations, so its operator first gives their names to every voter in reach. Whichever of them
@@ -47,7 +48,7 @@ func (r *voting) payOwed() bool {
 	for _, name := range slices.Sorted(maps.Keys(r.owed)) {
 		if by := r.owed[name]; !revokesEither(head.Catalog, name, by) && !r.isMemberIn(head.Catalog, name) {
 			r.Log.Warn("revoking a name again, since this history lacks that", "name", name, "by", by)
-			commands = append(commands, (&machine.Command{Kind: machine.Revoke, Name: name, By: by}).Append(nil))
+			commands = append(commands, (&command.Command{By: by, Body: command.Revoke{Name: name}}).Append(nil))
 		}
 	}
 	if commands == nil || r.queue.ProposeAt(head.Time, commands) {
@@ -63,12 +64,12 @@ func (r *voting) forgetPaid() {
 	}
 }
 
-func revokesEither(c *machine.Catalog, name, other string) bool {
+func revokesEither(c *lifecycle.Catalog, name, other string) bool {
 	return c.Revoked[name].Name != "" || c.Revoked[other].Name != ""
 }
 
 // isMemberIn reports whether a name cannot be revoked, as when an override has lost its voter's removal too.
-func (r *voting) isMemberIn(c *machine.Catalog, name string) bool {
+func (r *voting) isMemberIn(c *lifecycle.Catalog, name string) bool {
 	list := c.Voters
 	if list.Changes == 0 {
 		list = r.File.FirstVoters()

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/proof/fuzzing"
 	"example.com/rulebook/internal/replica/attest"
 	"example.com/rulebook/internal/replica/consensus"
@@ -104,8 +104,8 @@ func sizedAll(commands [][]byte) (b []byte) {
 // FuzzBatch checks that a batch reads the same packed or plain, that each command lies in
 // one parcel, and that whatever an observer may put in one is a command that no voter halts at.
 func FuzzBatch(f *testing.F) {
-	call := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Method: "pay", Args: []byte{8, 1}}
-	parcels := wire.AppendParcel(nil, 6, 1, sizedAll([][]byte{call.Append(nil), {byte(machine.Ping)}}))
+	call := command.Command{ID: command.ID{1}, Body: command.Call{Method: "pay", Args: []byte{8, 1}}}
+	parcels := wire.AppendParcel(nil, 6, 1, sizedAll([][]byte{call.Append(nil), {byte(command.KindPing)}}))
 	whole := slices.Concat(wire.AppendBatchHeader(nil, 1, wire.Seal{Index: 3}), parcels, parcels)
 	f.Add(parcels)
 	f.Add(whole)
@@ -113,15 +113,15 @@ func FuzzBatch(f *testing.F) {
 	var b, packed wire.Batch
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if wire.ValidParcels(data, mayComeFromObserver) {
-			if !wire.ValidParcels(wire.Stamp(data, machine.AppendStamp(nil, "o1"), mostCarriedBytes), mayComeFromObserver) {
+			if !wire.ValidParcels(wire.Stamp(data, command.AppendStamp(nil, "o1"), mostCarriedBytes), mayComeFromObserver) {
 				t.Fatal("stamping spoiled the parcels")
 			}
 			if err := b.Parse(append(wire.AppendBatchHeader(nil, 1, wire.Seal{}), data...)); err != nil {
 				t.Fatal(err)
 			}
-			for _, command := range b.Commands {
-				var c machine.Command
-				if err := c.Parse(command); err != nil || c.Kind != machine.Call && c.Kind != machine.Ping {
+			for _, cmd := range b.Commands {
+				var c command.Command
+				if err := c.Parse(cmd); err != nil || c.Kind() != command.KindCall && c.Kind() != command.KindPing {
 					t.Fatalf("an observer may send %+v: %v", c, err)
 				}
 			}
@@ -148,8 +148,8 @@ func FuzzBatch(f *testing.F) {
 }
 
 func TestStampsCannotSwellWhatAChildSends(t *testing.T) {
-	pings := func(n int) []byte { return sizedAll(slices.Repeat([][]byte{{byte(machine.Ping)}}, n)) }
-	stamp := machine.AppendStamp(nil, "an-observer-with-a-long-name")
+	pings := func(n int) []byte { return sizedAll(slices.Repeat([][]byte{{byte(command.KindPing)}}, n)) }
+	stamp := command.AppendStamp(nil, "an-observer-with-a-long-name")
 	for name, parcels := range map[string][]byte{
 		"one parcel":   wire.AppendParcel(nil, 2, 1, pings(100_000)),
 		"many parcels": bytes.Repeat(wire.AppendParcel(nil, 2, 1, pings(1000)), 1000),

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"example.com/rulebook/api/voters"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 )
 
 // usualPatience holds until an operator sets another. journal/healing-after-a-lost-site.md compares it with others.
 const usualPatience = voters.Patience(5 * time.Minute)
 
-func patienceOf(c *machine.Catalog) voters.Patience {
+func patienceOf(c *lifecycle.Catalog) voters.Patience {
 	if !release.PatienceInState.At(c.Level) {
 		return voters.Forever
 	}

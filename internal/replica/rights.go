@@ -8,7 +8,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/voters"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
@@ -119,8 +119,8 @@ func (r *voting) mayHaveOneVoter() bool {
 func (r *Replica) learning() bool { return r.Self != 0 && r.File.Voter(r.Self).Stage == voters.Learner }
 
 // mayComeFromLearner allows what callers ask for, and the learner's own vote on a module.
-func mayComeFromLearner(learner int, command []byte) bool {
-	return machine.IsCallOrPing(command) || machine.IsVoteBy(command, learner)
+func mayComeFromLearner(learner int, cmd []byte) bool {
+	return command.IsCallOrPing(cmd) || command.IsVoteBy(cmd, learner)
 }
 
 // beyondRights refuses at a learner what the leader would not take from it.

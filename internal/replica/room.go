@@ -5,6 +5,8 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/govern"
 )
@@ -24,7 +26,7 @@ const (
 
 // A limit is what the disks, or the memory, allow.
 type limit struct {
-	machine.Ceiling
+	settings.Ceiling
 	voter  string // whose room it goes by; empty if it has no ceiling
 	within int64  // a ceiling that differs by no more bytes will do
 	// forCatalog is the bytes that new modules and jobs may take.
@@ -61,7 +63,7 @@ func (r *voting) watchRoom() {
 		pings = r.applier.Shown().Usage.Receipts > 0 && r.loop.Ticks()%(10*expiryTicks) == 0
 	}
 	if pings {
-		r.intake.Admit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {})
+		r.intake.Admit(command.Encode(command.Ping{}), func(machine.Receipt, error) {})
 	}
 }
 
@@ -100,15 +102,15 @@ func (r *voting) moveCeiling(wanted limit) {
 	if near(catalog.Ceiling, wanted.Ceiling, wanted.within) && !r.wouldResumeSweep(wanted.Ceiling) {
 		return
 	}
-	if catalog.Ceiling == (machine.Ceiling{}) {
+	if catalog.Ceiling == (settings.Ceiling{}) {
 		r.Log.Info("putting a ceiling on the state, so that it fits a voter's disk and memory", "voter", wanted.voter, "record_bytes", wanted.NewRecords)
 	}
 	r.ceilingAt = r.loop.Ticks() + ceilingTicks
-	r.intake.Admit((&machine.Command{Kind: machine.SetCeiling, Ceiling: wanted.Ceiling}).Append(nil), func(machine.Receipt, error) {})
+	r.intake.Admit(command.Encode(command.SetCeiling{Ceiling: wanted.Ceiling}), func(machine.Receipt, error) {})
 }
 
 // wouldResumeSweep reports whether a sweep awaits room that a ceiling leaves, as deletes may make without moving it.
-func (r *voting) wouldResumeSweep(c machine.Ceiling) bool {
+func (r *voting) wouldResumeSweep(c settings.Ceiling) bool {
 	if g := r.Catalog().Migration; g == nil || !g.AwaitsRoom {
 		return false
 	}
@@ -117,7 +119,7 @@ func (r *voting) wouldResumeSweep(c machine.Ceiling) bool {
 }
 
 // near reports whether two ceilings bound the same things, and differ by no more than some bytes.
-func near(a, b machine.Ceiling, within int64) bool {
+func near(a, b settings.Ceiling, within int64) bool {
 	for i, part := range a.Parts() {
 		low, high := min(*part, *b.Parts()[i]), max(*part, *b.Parts()[i])
 		if high-low > within || low <= 1 && high != low { // 0 allows all, and 1 nothing

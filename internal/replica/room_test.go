@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/replica/govern"
 )
 
@@ -30,9 +30,9 @@ func TestTheCeilingForMemoryFitsTheMachineWhateverTheStateHolds(t *testing.T) {
 
 func TestTheCeilingIsTheLowerOfTwoInEachPart(t *testing.T) {
 	none := limit{forCatalog: govern.Plenty}
-	disk := limit{machine.Ceiling{NewRecords: 5}, "a", 9, govern.Plenty}
-	memory := limit{machine.Ceiling{NewRecords: 7, Quotas: machine.Quotas{Records: 8, Receipts: 3, LongReceipts: 2}}, "b", 1, 4}
-	both := limit{machine.Ceiling{NewRecords: 5, Quotas: memory.Quotas}, "a", 1, 4}
+	disk := limit{settings.Ceiling{NewRecords: 5}, "a", 9, govern.Plenty}
+	memory := limit{settings.Ceiling{NewRecords: 7, Quotas: settings.Quotas{Records: 8, Receipts: 3, LongReceipts: 2}}, "b", 1, 4}
+	both := limit{settings.Ceiling{NewRecords: 5, Quotas: memory.Quotas}, "a", 1, 4}
 	for _, c := range [][3]limit{{none, none, none}, {none, disk, disk}, {none, memory, memory}, {disk, memory, both}} {
 		if lower(c[0], c[1]) != c[2] || lower(c[1], c[0]) != c[2] {
 			t.Errorf("%+v and %+v make %+v", c[0], c[1], lower(c[0], c[1]))

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/replica/state"
 )
@@ -112,10 +112,10 @@ func (r *voting) ceilingOfAbsent(held int64) (ceiling int64) {
 
 // ceilingFor shares out the room on a disk, for a state of some size. Each quota may take half of what is left, and
 // so the shares shrink as any is used. On a disk that is outgrown, refusing charges gains nothing, unless the receipts' expiry would save it.
-func ceilingFor(d status.Disk, size int64, quotas []status.Quota) machine.Ceiling {
+func ceilingFor(d status.Disk, size int64, quotas []status.Quota) settings.Ceiling {
 	records, receipts, long := status.Each(quotas)
 	unseen := size - d.State // that voter may be behind
-	c := machine.Ceiling{NewRecords: max(records.Used+d.ForNewRecords()-unseen, 1)}
+	c := settings.Ceiling{NewRecords: max(records.Used+d.ForNewRecords()-unseen, 1)}
 	if d.Outgrown() && d.Without(receipts.Used+long.Used).Outgrown() {
 		return c
 	}

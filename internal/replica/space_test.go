@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/settings"
 )
 
 const mib = 1 << 20
@@ -39,18 +39,18 @@ func TestADiskThatNoRefusalCouldSaveCountsOnlyIfTheMajorityNeedsIt(t *testing.T)
 func TestTheCeilingLeavesRoomForCharges(t *testing.T) {
 	quotas := []status.Quota{{Name: status.Records, Used: 1400 * mib}, {Name: status.Receipts, Used: 100 * mib}}
 	// Of 3,000 MiB it needs 2,664. New records may take it to 2,700, and anything else to 3,300.
-	want := machine.Ceiling{NewRecords: 1418 * mib, Quotas: machine.Quotas{Records: 1559 * mib, Receipts: 259 * mib, LongReceipts: 159 * mib}}
+	want := settings.Ceiling{NewRecords: 1418 * mib, Quotas: settings.Quotas{Records: 1559 * mib, Receipts: 259 * mib, LongReceipts: 159 * mib}}
 	if got := ceilingFor(diskWith(3000), 1500*mib, quotas); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
-	if got := ceilingFor(diskWith(1500), 1500*mib, quotas); got != (machine.Ceiling{NewRecords: 893 * mib}) {
+	if got := ceilingFor(diskWith(1500), 1500*mib, quotas); got != (settings.Ceiling{NewRecords: 893 * mib}) {
 		t.Errorf("on a disk that is outgrown, got %+v", got)
 	}
 }
 
 func TestOverdraftsOfReceiptsDoNotRatchetTheCeiling(t *testing.T) {
 	d := status.Disk{Total: 200 * mib, Free: 200 * mib}
-	ceiling := func() machine.Ceiling {
+	ceiling := func() settings.Ceiling {
 		return ceilingFor(d, d.State, []status.Quota{{Name: status.Records}, {Name: status.Receipts, Used: d.State}})
 	}
 	for range 100 { // each time, a new caller takes all that it may

@@ -9,7 +9,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/consensus"
@@ -163,8 +163,8 @@ func (r *Replica) alarms() []string {
 // returnAlarmFor is how long a return from probation stays an alarm. The list of versions keeps it for good.
 const returnAlarmFor = time.Hour
 
-func probationAlarm(c *machine.Catalog, now time.Time) string {
-	failed := func(v *machine.Version) string {
+func probationAlarm(c *lifecycle.Catalog, now time.Time) string {
+	failed := func(v *lifecycle.Version) string {
 		if jump := v.Probation.Jump; jump.Method != "" {
 			return fmt.Sprintf("version %d %v", v.Number, jump)
 		}
@@ -187,7 +187,7 @@ func probationAlarm(c *machine.Catalog, now time.Time) string {
 	return ""
 }
 
-func inconclusiveAlarm(v *machine.Version) string {
+func inconclusiveAlarm(v *lifecycle.Version) string {
 	p := v.Probation
 	sign := fmt.Sprintf("failed more than %d calls in its probation", p.Allowed)
 	if p.Jump.Method != "" {
@@ -198,7 +198,7 @@ func inconclusiveAlarm(v *machine.Version) string {
 		"If they are sound, accept them with `rulebook migration resume`. To let a gateway decide alone, see `rulebook trust --help`", v.Number, sign, p.TrippedBy)
 }
 
-func scheduleAlarm(c *machine.Catalog) string {
+func scheduleAlarm(c *lifecycle.Catalog) string {
 	switch s := c.Schedule; {
 	case s == nil:
 	case s.Lapsed == protocol.Revoked:
@@ -213,7 +213,7 @@ func scheduleAlarm(c *machine.Catalog) string {
 			"Let that end, with `rulebook migration resume` if it is paused, or run `rulebook cancel`", words.Title(s.Name, s.Label))
 	case c.ScheduleAwaitsVotes():
 		return fmt.Sprintf("the scheduled upgrade to %s waits, even past its time, until a majority is ready for its module. Calls are then refused, though for only %v if those votes may never come. "+
-			"Start any voters that are down, or run `rulebook cancel`", words.Title(s.Name, s.Label), machine.LongestHold)
+			"Start any voters that are down, or run `rulebook cancel`", words.Title(s.Name, s.Label), lifecycle.LongestHold)
 	}
 	return ""
 }

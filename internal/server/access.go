@@ -13,7 +13,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // Every request on the client port passes one of the two gates in this file, and every
@@ -216,7 +216,7 @@ func (s *service) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Revoke
 				"To revoke a caller of that name, first move or remove the voter", r.Name))
 		}
 	}
-	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.Revoke, Name: r.Name}, r.Id, r.Deadline)
+	receipt, refusal := s.decide(ctx, command.Revoke{Name: r.Name}, r.Id, r.Deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
@@ -227,7 +227,7 @@ func (s *service) SetRelays(ctx context.Context, r *api.SetRelaysRequest) (*api.
 	if len(r.Calls) == 0 {
 		return nil, grpcError(refuse(api.CodeBadRequest, "the list is empty: name the calls that observers may pass on, or * for all"))
 	}
-	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.SetRelays, Relays: r.Calls}, r.Id, r.Deadline)
+	receipt, refusal := s.decide(ctx, command.SetRelays{Relays: r.Calls}, r.Id, r.Deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}

@@ -7,7 +7,8 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/schema"
 	plaintext "example.com/rulebook/internal/text"
 )
@@ -17,10 +18,10 @@ import (
 // if it has an id, and that version's receipts may still be kept.
 //
 // Arguments that lack what the active version requires are encoded too, and lacking says so. They must not run, but may be a resend's.
-func (s *Server) fromJSON(c *api.Command, catalog *machine.Catalog) (args []byte, lacking, refusal *api.Refusal) {
+func (s *Server) fromJSON(c *api.Command, catalog *lifecycle.Catalog) (args []byte, lacking, refusal *api.Refusal) {
 	var tried *schema.Type // most versions repeat it, and one parse is enough
 	arguments := []byte(c.Json)
-	longest := machine.Command{Life: catalog.Limits.LongLife, Sequence: c.Sequence}
+	longest := command.Command{Life: catalog.Limits.LongLife, Sequence: c.Sequence}
 	active, mayBeResend := catalog.Active().Description.Find(c.Method), true
 	for _, v := range slices.Backward(catalog.Versions) {
 		if method := v.Description.Find(c.Method); method != nil && (tried == nil || !reflect.DeepEqual(method.Args, tried)) {

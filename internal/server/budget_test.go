@@ -26,6 +26,7 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/framed"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/server/servertest"
@@ -266,10 +267,10 @@ func TestACallerCannotTakeEveryConnection(t *testing.T) {
 func TestLargeRepliesWaitOnlyIfThereIsRoom(t *testing.T) {
 	const calls, size, room = 700, 100_000, 64 << 20
 	n := servertest.Start(t, false, "a").Replicas[0].Node
-	pad := func(id machine.ID, bytes int) []byte {
+	pad := func(id command.ID, bytes int) []byte {
 		args, err := n.Catalog().Active().Description.Find("pad").Args.FromJSON(nil, fmt.Appendf(nil, `{"amount": %d}`, bytes))
 		must(t, err)
-		return (&machine.Command{Kind: machine.Call, ID: id, Deadline: n.Now().Add(5 * time.Minute).UnixNano(), Method: "pad", Args: args}).Append(nil)
+		return (&command.Command{ID: id, Deadline: n.Now().Add(5 * time.Minute).UnixNano(), Body: command.Call{Method: "pad", Args: args}}).Append(nil)
 	}
 	type answer struct {
 		machine.Receipt
@@ -279,7 +280,7 @@ func TestLargeRepliesWaitOnlyIfThereIsRoom(t *testing.T) {
 	atOnce := func(commands ...[]byte) (answers []answer) {
 		servertest.Eventually(t, "the replica has served", func() bool {
 			heard := make(chan answer, len(commands))
-			n.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {
+			n.Submit(command.Encode(command.Ping{}), func(machine.Receipt, error) {
 				for _, c := range commands {
 					n.Submit(c, func(r machine.Receipt, err error) { heard <- answer{r, err} })
 				}
@@ -293,8 +294,8 @@ func TestLargeRepliesWaitOnlyIfThereIsRoom(t *testing.T) {
 		return answers
 	}
 
-	late := pad(machine.ID{1}, size)
-	answers := atOnce(append(slices.Repeat([][]byte{pad(machine.ID{}, size)}, calls), late, pad(machine.ID{}, 100))...)
+	late := pad(command.ID{1}, size)
+	answers := atOnce(append(slices.Repeat([][]byte{pad(command.ID{}, size)}, calls), late, pad(command.ID{}, 100))...)
 	fit := room / len(answers[0].Reply)
 	for i, a := range answers[:calls+1] {
 		why, _ := errors.AsType[*replica.Unserved](a.err)

@@ -6,12 +6,12 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // version finds a version by a number that this replica has just given out. What a number stands for
 // never changes within a history, so only one that is not yet known here needs a ping.
-func (s *Server) version(ctx context.Context, number uint32) (*machine.Version, *api.Refusal) {
+func (s *Server) version(ctx context.Context, number uint32) (*lifecycle.Version, *api.Refusal) {
 	catalog := s.backend.Catalog()
 	if catalog == nil || number > catalog.Active().Number {
 		var refusal *api.Refusal
@@ -26,7 +26,7 @@ func (s *Server) version(ctx context.Context, number uint32) (*machine.Version, 
 }
 
 // versionAt finds the version that ruled an index, or the active one for index 0.
-func (s *Server) versionAt(ctx context.Context, index uint64) (*machine.Version, *api.Refusal) {
+func (s *Server) versionAt(ctx context.Context, index uint64) (*lifecycle.Version, *api.Refusal) {
 	now, catalog, refusal := s.look(ctx)
 	switch {
 	case refusal != nil:
@@ -36,12 +36,12 @@ func (s *Server) versionAt(ctx context.Context, index uint64) (*machine.Version,
 	case index > now.Index:
 		return nil, refuse(api.CodeUnknownVersion, "index %d is still to come: the latest is %d", index, now.Index)
 	}
-	i := slices.IndexFunc(catalog.Versions, func(v machine.Version) bool { return v.Last == 0 || index <= v.Last })
+	i := slices.IndexFunc(catalog.Versions, func(v lifecycle.Version) bool { return v.Last == 0 || index <= v.Last })
 	return &catalog.Versions[i], nil
 }
 
 // versionNamed finds a version by its number or by an index, or with neither the active one.
-func (s *Server) versionNamed(ctx context.Context, request *api.DescribeRequest) (*machine.Version, *api.Refusal) {
+func (s *Server) versionNamed(ctx context.Context, request *api.DescribeRequest) (*lifecycle.Version, *api.Refusal) {
 	switch {
 	case request.Version == 0:
 		return s.versionAt(ctx, request.Index)
@@ -82,7 +82,7 @@ func (s *Server) versions(ctx context.Context) (*api.VersionList, *api.Refusal) 
 	return list, nil
 }
 
-func versionOf(catalog *machine.Catalog, v *machine.Version) *api.Version {
+func versionOf(catalog *lifecycle.Catalog, v *lifecycle.Version) *api.Version {
 	return &api.Version{
 		Number: v.Number, Name: text(v.Description.Name), Label: text(v.Description.Label), Layout: v.Description.Layout,
 		Module: v.Module.String(), Size: v.Size, FirstIndex: v.First, LastIndex: v.Last,
@@ -92,7 +92,7 @@ func versionOf(catalog *machine.Catalog, v *machine.Version) *api.Version {
 	}
 }
 
-func (s *Server) stagedOf(catalog *machine.Catalog, staged *machine.Staged) *api.Staged {
+func (s *Server) stagedOf(catalog *lifecycle.Catalog, staged *lifecycle.Staged) *api.Staged {
 	if staged == nil {
 		return nil
 	}
@@ -102,8 +102,8 @@ func (s *Server) stagedOf(catalog *machine.Catalog, staged *machine.Staged) *api
 		if !catalog.Counts(i + 1) {
 			continue
 		}
-		if vote == machine.Withdrawn {
-			vote = machine.Vote{}
+		if vote == lifecycle.Withdrawn {
+			vote = lifecycle.Vote{}
 		}
 		v := &api.Vote{Replica: own.Name, Ready: vote.Ready, Refusal: text(vote.Refusal), Incapable: vote.Incapable}
 		if at := slices.IndexFunc(own.Peers, func(p status.Peer) bool { return p.Voter == i+1 }); at >= 0 {
@@ -115,7 +115,7 @@ func (s *Server) stagedOf(catalog *machine.Catalog, staged *machine.Staged) *api
 	return reply
 }
 
-func migrationOf(c *machine.Catalog) *api.Migration {
+func migrationOf(c *lifecycle.Catalog) *api.Migration {
 	m := c.Migration
 	if m == nil {
 		return nil

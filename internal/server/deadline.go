@@ -6,7 +6,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // A copy of a command finds the first one's receipt, or else is past its deadline. This file gives each copy a deadline that makes it so:
@@ -89,21 +89,21 @@ func (s *Server) checkDeadline(c *api.Command) *api.Refusal {
 }
 
 // emptyKey is the id that a caller sends whose variable is not set. All its calls would share one receipt.
-var emptyKey = machine.ID(api.KeyID(""))
+var emptyKey = command.ID(api.KeyID(""))
 
 // identify gives a command the id, deadline and life of a call that has been dated.
-func identify(command *machine.Command, c *api.Command) *api.Refusal {
-	if len(c.Id) == 0 && c.Deadline == 0 && c.LifetimeSeconds == 0 && c.FirstSent == 0 && command.Sequence == 0 {
+func identify(cmd *command.Command, c *api.Command) *api.Refusal {
+	if len(c.Id) == 0 && c.Deadline == 0 && c.LifetimeSeconds == 0 && c.FirstSent == 0 && cmd.Sequence == 0 {
 		return nil
 	}
-	if len(c.Id) != len(command.ID) || machine.ID(c.Id) == (machine.ID{}) {
+	if len(c.Id) != len(cmd.ID) || command.ID(c.Id) == (command.ID{}) {
 		return refuse(api.CodeBadRequest,
-			"an id is %d bytes, not all of them zero, and a deadline, a lifetime, a time of first sending or a sequence needs one", len(command.ID))
+			"an id is %d bytes, not all of them zero, and a deadline, a lifetime, a time of first sending or a sequence needs one", len(cmd.ID))
 	}
-	if machine.ID(c.Id) == emptyKey {
+	if command.ID(c.Id) == emptyKey {
 		return refuse(api.CodeBadRequest, "the idempotency key is empty; give each command a key of its own")
 	}
-	command.ID, command.Deadline, command.Life = machine.ID(c.Id), c.Deadline, int64(c.LifetimeSeconds)*int64(time.Second)
-	command.Grace = command.Life > 0 // Answers leave out that last minute: see machine.Receipt.SendUntil.
+	cmd.ID, cmd.Deadline, cmd.Life = command.ID(c.Id), c.Deadline, int64(c.LifetimeSeconds)*int64(time.Second)
+	cmd.Grace = cmd.Life > 0 // Answers leave out that last minute: see machine.Receipt.SendUntil.
 	return nil
 }

@@ -12,7 +12,8 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // This file is the operators' side of tables, timers and jobs.
@@ -103,19 +104,19 @@ func (s *service) StartJob(ctx context.Context, r *api.JobRequest) (*api.SteerRe
 
 // checkJobID refuses an id that looks like another, and so would run a job a second time.
 func checkJobID(id string) *api.Refusal {
-	if id == "" || len(id) > machine.MaxJobID || api.Padded(id) || strings.ContainsFunc(id, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		return refuse(api.CodeBadRequest, "a job's id has 1 to %d bytes, all printable, and no space at either end. No job was started", machine.MaxJobID)
+	if id == "" || len(id) > lifecycle.MaxJobID || api.Padded(id) || strings.ContainsFunc(id, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return refuse(api.CodeBadRequest, "a job's id has 1 to %d bytes, all printable, and no space at either end. No job was started", lifecycle.MaxJobID)
 	}
 	return nil
 }
 
 // jobCommand encodes the arguments for the active version, or for that of the run which the request repeats.
-func jobCommand(catalog *machine.Catalog, r *api.JobRequest) (*machine.Command, *api.Refusal) {
+func jobCommand(catalog *lifecycle.Catalog, r *api.JobRequest) (*command.Job, *api.Refusal) {
 	if r.Retry {
-		return &machine.Command{Kind: machine.Job, JobID: r.JobId}, nil
+		return &command.Job{JobID: r.JobId}, nil
 	}
 	v := catalog.Active()
-	if at := slices.IndexFunc(catalog.Jobs, func(j machine.JobRun) bool { return j.ID == r.JobId && j.Name == r.Name }); at >= 0 {
+	if at := slices.IndexFunc(catalog.Jobs, func(j lifecycle.JobRun) bool { return j.ID == r.JobId && j.Name == r.Name }); at >= 0 {
 		v = &catalog.Versions[catalog.Jobs[at].Version-1]
 	}
 	position, found := v.Description.Job(r.Name)
@@ -126,9 +127,9 @@ func jobCommand(catalog *machine.Catalog, r *api.JobRequest) (*machine.Command, 
 	if err != nil {
 		return nil, refuse(protocol.BadArguments, "job %s, in version %d: %v. No job was started", r.Name, v.Number, err)
 	}
-	return &machine.Command{Kind: machine.Job, Name: r.Name, JobID: r.JobId, Args: args, Replaces: v.Number}, nil
+	return &command.Job{Name: r.Name, JobID: r.JobId, Args: args, Replaces: v.Number}, nil
 }
 
 func (s *service) DropTable(ctx context.Context, r *api.DropRequest) (*api.SteerReply, error) {
-	return s.steer(ctx, machine.Command{Kind: machine.DropTable, Name: r.Table}, r.Id, r.Deadline)
+	return s.steer(ctx, command.DropTable{Name: r.Table}, r.Id, r.Deadline)
 }

@@ -23,6 +23,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/size"
 )
@@ -131,8 +132,8 @@ func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply,
 		defer s.staging.Unlock()
 		time.Sleep(smallChunkPause)
 	}
-	command := machine.Command{Kind: machine.Stage, By: connOf(ctx).member.Name, Module: module, Size: chunk.Size, Offset: chunk.Offset, Chunk: chunk.Data}
-	receipt, refusal := s.order(ctx, command.Append(nil))
+	cmd := command.Command{By: connOf(ctx).member.Name, Body: command.Stage{Module: module, Size: chunk.Size, Offset: chunk.Offset, Chunk: chunk.Data}}
+	receipt, refusal := s.order(ctx, cmd.Append(nil))
 	if refusal == nil && receipt.Outcome != machine.OK {
 		refusal = refuse(receipt.Reason, "the chunks do not match the module's hash, and were dropped: stage it again")
 		refusal.Index = receipt.Index

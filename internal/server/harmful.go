@@ -3,21 +3,22 @@ package server
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // checkHarm keeps out of the log an operator's command that would do harm which the state machine cannot refuse.
-func (s *Server) checkHarm(ctx context.Context, c *machine.Command) *api.Refusal {
-	if !slices.Contains([]machine.Kind{machine.Activate, machine.Job, machine.DropTable}, c.Kind) || c.Repair {
+func (s *Server) checkHarm(ctx context.Context, body command.Body) *api.Refusal {
+	replaces, mayHarm := harmfulUnder(body)
+	if !mayHarm {
 		return nil
 	}
 	known := s.backend.Catalog()
-	knowsItsVersion := known != nil && c.Replaces != 0 && known.Active().Number >= c.Replaces // a drop or a job's retry names none
+	knowsItsVersion := known != nil && replaces != 0 && known.Active().Number >= replaces // a drop or a job's retry names none
 	if knowsItsVersion && len(known.Timers) == 0 {
 		return nil
 	}
@@ -25,24 +26,37 @@ func (s *Server) checkHarm(ctx context.Context, c *machine.Command) *api.Refusal
 	if refusal != nil {
 		return refusal
 	}
-	return s.harmOf(c, catalog)
+	return s.harmOf(body, catalog)
+}
+
+// harmfulUnder reports whether a command may begin a pass and is no repair. It also returns the version that the command expects, or 0.
+func harmfulUnder(body command.Body) (version uint32, mayHarm bool) {
+	switch c := body.(type) {
+	case command.Activate:
+		return c.Replaces, !c.Repair
+	case command.Job:
+		return c.Replaces, true
+	}
+	return 0, body.Kind() == command.KindDropTable
 }
 
 // harmOf judges a command, or its rehearsal, by a catalog that is up to date.
-func (s *Server) harmOf(c *machine.Command, catalog *machine.Catalog) *api.Refusal {
+func (s *Server) harmOf(body command.Body, catalog *lifecycle.Catalog) *api.Refusal {
 	if catalog == nil {
 		return replacingState()
 	}
-	if c.Replaces != 0 && c.Replaces != catalog.Active().Number || c.Kind == machine.Job && c.Name != "" && catalog.LatestRun(c.JobID) != nil {
+	replaces, mayHarm := harmfulUnder(body)
+	job, _ := body.(command.Job)
+	if replaces != 0 && replaces != catalog.Active().Number || job.Name != "" && catalog.LatestRun(job.JobID) != nil {
 		return nil // It is a repeat, or the machine refuses it.
 	}
 	timers := s.backend.Status().Timers
 	switch {
-	case c.Repair:
+	case !mayHarm:
 		return nil
 	case timers == nil && len(catalog.Timers) > 0:
 		return replacingState()
-	case c.Kind == machine.Activate:
+	case body.Kind() == command.KindActivate:
 		return cmp.Or(checkHeld(timers), checkModules(timers, s.advice.Room().Smallest.Memory))
 	}
 	return checkHeld(timers)

@@ -8,6 +8,8 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/server/fair"
 )
@@ -32,11 +34,11 @@ func (b *behind) Submit(_ []byte, done func(machine.Receipt, error)) {
 	done(machine.Receipt{Outcome: machine.OK}, nil)
 }
 
-func (b *behind) Catalog() *machine.Catalog {
+func (b *behind) Catalog() *lifecycle.Catalog {
 	if !b.caughtUp {
-		return &machine.Catalog{Versions: []machine.Version{{Number: 1}}, Registry: new(machine.Registry)}
+		return &lifecycle.Catalog{Versions: []lifecycle.Version{{Number: 1}}, Registry: new(lifecycle.Registry)}
 	}
-	return &machine.Catalog{Versions: []machine.Version{{Number: 1}, {Number: 2}}, Registry: &machine.Registry{Timers: make([]machine.Timer, 1)}}
+	return &lifecycle.Catalog{Versions: []lifecycle.Version{{Number: 1}, {Number: 2}}, Registry: &lifecycle.Registry{Timers: make([]lifecycle.Timer, 1)}}
 }
 
 func (b *behind) Status() status.Status {
@@ -46,18 +48,18 @@ func (b *behind) Status() status.Status {
 }
 
 func TestAStaleCatalogLetsNoCommandPassUnchecked(t *testing.T) {
-	for _, command := range []machine.Command{
-		{Kind: machine.Activate, Replaces: 2},
-		{Kind: machine.Job, Replaces: 2},
-		{Kind: machine.Job, JobID: "a retry, which names no version"},
-		{Kind: machine.DropTable, Name: "record@1"},
+	for _, body := range []command.Body{
+		command.Activate{Replaces: 2},
+		command.Job{Replaces: 2},
+		command.Job{JobID: "a retry, which names no version"},
+		command.DropTable{Name: "record@1"},
 	} {
 		s := &Server{backend: new(behind), advice: new(govern.Advice), stopping: t.Context()}
 		operator := &conn{member: cluster.Member{Role: cluster.Operator}}
 		operator.singles.line = fair.New(s.advice).Connection("operator", "")
 		ctx := context.WithValue(t.Context(), connKey{}, operator)
-		if refusal := s.checkHarm(ctx, &command); refusal.GetCode() != protocol.RepairNeeded {
-			t.Errorf("a command of kind %v, for version %d, got %v", command.Kind, command.Replaces, refusal)
+		if refusal := s.checkHarm(ctx, body); refusal.GetCode() != protocol.RepairNeeded {
+			t.Errorf("a command %#v got %v", body, refusal)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // jobPageBytes is about the size at which a page of jobs ends. They are kept for ever, so no message could hold them all.
@@ -21,7 +21,7 @@ func (s *Server) jobs(ctx context.Context, r *api.ListRequest) (any, *api.Refusa
 	return listJobs(catalog, r), nil
 }
 
-func listJobs(catalog *machine.Catalog, r *api.ListRequest) status.JobList {
+func listJobs(catalog *lifecycle.Catalog, r *api.ListRequest) status.JobList {
 	list := status.JobList{Jobs: []status.Job{}}
 	if r.JobId != "" {
 		if run := catalog.LatestRun(r.JobId); run != nil {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -13,9 +13,9 @@ func TestManyJobsComeInPages(t *testing.T) {
 	const jobs = 5000
 	rules := new(schema.Description)
 	rules.Jobs = []schema.Job{{Name: "gift", Args: &schema.Type{Kind: schema.Struct}}}
-	catalog := &machine.Catalog{Registry: new(machine.Registry), Versions: []machine.Version{{Description: rules}}}
+	catalog := &lifecycle.Catalog{Registry: new(lifecycle.Registry), Versions: []lifecycle.Version{{Description: rules}}}
 	for i := range jobs {
-		catalog.Jobs = append(catalog.Jobs, machine.JobRun{ID: strconv.Itoa(i), Name: "gift", Version: 1, EndedAt: 1})
+		catalog.Jobs = append(catalog.Jobs, lifecycle.JobRun{ID: strconv.Itoa(i), Name: "gift", Version: 1, EndedAt: 1})
 	}
 	seen, pages := 0, 0
 	for from := uint32(0); pages == 0 || from != 0; pages++ {

@@ -9,7 +9,8 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server/console"
 )
@@ -25,7 +26,7 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.RaiseLevel, Level: r.Level}, r.Id, r.Deadline)
+	receipt, refusal := s.decide(ctx, command.RaiseLevel{Level: r.Level}, r.Id, r.Deadline)
 	if refusal == nil {
 		refusal = s.trustDeveloper(ctx, int(r.Level))
 	}
@@ -91,7 +92,7 @@ func LacksLevel(name string, own *status.Status, level int) *api.Refusal {
 }
 
 // checkRelays refuses a raise that would turn away the clients of observers, since only the operator knows what those should pass on.
-func checkRelays(catalog *machine.Catalog) *api.Refusal {
+func checkRelays(catalog *lifecycle.Catalog) *api.Refusal {
 	if len(catalog.Relays) > 0 || release.RaiseClosesRelays.At(catalog.Level) {
 		return nil
 	}

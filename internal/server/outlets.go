@@ -10,20 +10,22 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
 )
 
 var outletKinds = map[api.OutletKind]struct {
-	kind  machine.OutletKind
+	kind  settings.OutletKind
 	need  need
 	since release.Behaviour
 }{
-	api.OutletKind_OUTLET_KIND_ARCHIVE:         {machine.Archive, needArchiver, release.Outlets},
-	api.OutletKind_OUTLET_KIND_RETIRED_ARCHIVE: {machine.RetiredArchive, needOperator, release.Outlets},
-	api.OutletKind_OUTLET_KIND_TOPIC:           {machine.Topic, needFeed, release.Outlets},
-	api.OutletKind_OUTLET_KIND_EXPORTERS:       {machine.Exporters, needOperator, release.TopicsKeepTheirExporters},
+	api.OutletKind_OUTLET_KIND_ARCHIVE:         {settings.Archive, needArchiver, release.Outlets},
+	api.OutletKind_OUTLET_KIND_RETIRED_ARCHIVE: {settings.RetiredArchive, needOperator, release.Outlets},
+	api.OutletKind_OUTLET_KIND_TOPIC:           {settings.Topic, needFeed, release.Outlets},
+	api.OutletKind_OUTLET_KIND_EXPORTERS:       {settings.Exporters, needOperator, release.TopicsKeepTheirExporters},
 }
 
 func (s *service) Outlet(ctx context.Context, r *api.OutletRequest) (*api.OutletReply, error) {
@@ -39,15 +41,15 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 	if refusal := s.permit(connOf(ctx), of.need, api.Rulebook_Outlet_FullMethodName); refusal != nil {
 		return nil, refusal
 	}
-	o := machine.Outlet{Kind: of.kind, Place: r.Place, Note: r.GetNote(), By: connOf(ctx).member.Name}
-	if o.Kind == machine.Archive || o.Kind == machine.RetiredArchive {
+	o := settings.Outlet{Kind: of.kind, Place: r.Place, Note: r.GetNote(), By: connOf(ctx).member.Name}
+	if o.Kind == settings.Archive || o.Kind == settings.RetiredArchive {
 		o.Place = replica.ArchivePlace(s.book.File().ID, clip(r.Place, archiveNameBytes))
 	}
 	catalog := s.backend.Catalog()
 	switch {
-	case !known || len(o.Place)+len(o.Note) > machine.MaxOutletBytes:
-		return nil, refuse(api.CodeBadRequest, "an outlet needs a known kind, and takes at most %d bytes", machine.MaxOutletBytes)
-	case o.Kind == machine.Topic && o.Place == protocol.EarlierTopics && r.Note != nil:
+	case !known || len(o.Place)+len(o.Note) > settings.MaxOutletBytes:
+		return nil, refuse(api.CodeBadRequest, "an outlet needs a known kind, and takes at most %d bytes", settings.MaxOutletBytes)
+	case o.Kind == settings.Topic && o.Place == protocol.EarlierTopics && r.Note != nil:
 		return nil, refuse(api.CodeBadRequest, "%q is not the name of a topic", o.Place)
 	case r.Note == nil:
 		return s.findOutlet(ctx, o)
@@ -58,14 +60,14 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 	}
 	// The machine decides on a note that this replica would refuse, since its state may be out of date.
 	notes, _ := notesFor(catalog, o)
-	same := func(held machine.Outlet) bool { return held.By == o.By && held.Note == o.Note }
-	if isRoutine := o.Kind == machine.Archive || o.Kind == machine.Topic; isRoutine && slices.ContainsFunc(notes, same) {
+	same := func(held settings.Outlet) bool { return held.By == o.By && held.Note == o.Note }
+	if isRoutine := o.Kind == settings.Archive || o.Kind == settings.Topic; isRoutine && slices.ContainsFunc(notes, same) {
 		return &api.OutletReply{Found: true}, nil
 	}
 	if refusal := s.mayChange(); refusal != nil {
 		return nil, refusal
 	}
-	receipt, refusal := s.order(ctx, (&machine.Command{Kind: machine.NoteOutlet, By: o.By, Outlet: o}).Append(nil))
+	receipt, refusal := s.order(ctx, (&command.Command{By: o.By, Body: command.NoteOutlet{Outlet: o}}).Append(nil))
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -88,14 +90,14 @@ func (s *service) signedFrom() (*api.OutletReply, *api.Refusal) {
 }
 
 // notesFor returns those that count for a sender.
-func notesFor(catalog *machine.Catalog, o machine.Outlet) ([]machine.Outlet, error) {
-	if o.Kind == machine.Topic {
+func notesFor(catalog *lifecycle.Catalog, o settings.Outlet) ([]settings.Outlet, error) {
+	if o.Kind == settings.Topic {
 		return catalog.TopicNotes(o.Place, o.By)
 	}
 	return catalog.Outlets(o.Kind, o.Place), nil
 }
 
-func (s *service) findOutlet(ctx context.Context, o machine.Outlet) (*api.OutletReply, *api.Refusal) {
+func (s *service) findOutlet(ctx context.Context, o settings.Outlet) (*api.OutletReply, *api.Refusal) {
 	catalog, now := s.backend.Catalog(), int64(0)
 	if own := s.backend.Status(); catalog == nil || own.State != status.Serving || own.Index > 0 { // At index 0, a ping could make an archive begin later than that.
 		receipt, latest, refusal := s.ping(ctx)
@@ -104,7 +106,7 @@ func (s *service) findOutlet(ctx context.Context, o machine.Outlet) (*api.Outlet
 		}
 		catalog, now = latest, receipt.Time
 	}
-	if o.Kind == machine.Topic && o.Place == protocol.EarlierTopics {
+	if o.Kind == settings.Topic && o.Place == protocol.EarlierTopics {
 		if raised := len(catalog.Outlets(o.Kind, o.Place)) > 0; !raised {
 			now = 0
 		}
@@ -118,11 +120,11 @@ func (s *service) findOutlet(ctx context.Context, o machine.Outlet) (*api.Outlet
 		return new(api.OutletReply), nil
 	}
 	latest := held[len(held)-1]
-	own := slices.IndexFunc(held, func(other machine.Outlet) bool { return other.By == o.By })
+	own := slices.IndexFunc(held, func(other settings.Outlet) bool { return other.By == o.By })
 	switch {
 	case own < 0:
 		return &api.OutletReply{Found: true, Note: latest.Note}, nil
-	case o.Kind == machine.Topic && latest.By != o.By:
+	case o.Kind == settings.Topic && latest.By != o.By:
 		return &api.OutletReply{Found: true, Note: held[own].Note + "\n" + latest.Note}, nil
 	}
 	return &api.OutletReply{Found: true, Note: held[own].Note}, nil

@@ -6,13 +6,14 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*api.PositionReply, error) {
 	if from := connOf(ctx); request.Claim > 1 && len(from.grant.Methods) == 0 { // a claim takes room among the receipts
 		return nil, grpcError(refuse(api.CodeForbidden, "%s may not run a file of calls: its credentials may %v", from.member.Name, from.grant))
 	}
-	ping := machine.Command{Kind: machine.Ping, Sequence: max(request.Claim, 1), By: connOf(ctx).member.Name}
+	ping := command.Command{Sequence: max(request.Claim, 1), By: connOf(ctx).member.Name, Body: command.Ping{}}
 	if refusal := identify(&ping, &api.Command{Id: request.Id, Deadline: s.backend.Now().Add(api.DefaultLife).UnixNano()}); refusal != nil {
 		return nil, grpcError(refusal)
 	}
@@ -35,13 +36,13 @@ func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*
 
 // begun must follow a ping, so that it misses no sequence that had begun before it was asked.
 func (s *service) begun(ctx context.Context, caller string, others []byte) ([]uint32, *api.Refusal) {
-	const idBytes = len(machine.ID{})
+	const idBytes = len(command.ID{})
 	if len(others)%idBytes != 0 || len(others)/idBytes > api.MaxSequences {
 		return nil, refuse(api.CodeBadRequest, "others holds at most %d ids, of %d bytes each", api.MaxSequences, idBytes)
 	}
-	var ids []machine.ID
+	var ids []command.ID
 	for id := range slices.Chunk(others, idBytes) {
-		ids = append(ids, machine.ID(id))
+		ids = append(ids, command.ID(id))
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()

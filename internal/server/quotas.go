@@ -11,6 +11,8 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/server/console"
 )
 
@@ -22,13 +24,13 @@ func (s *service) SetQuotas(ctx context.Context, r *api.SetQuotasRequest) (*api.
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	change := machine.Quotas{Records: r.RecordBytes, Receipts: r.ReceiptBytes, LongReceipts: r.LongReceiptBytes}
+	change := settings.Quotas{Records: r.RecordBytes, Receipts: r.ReceiptBytes, LongReceipts: r.LongReceiptBytes}
 	survey := s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0)
 	unchecked, refusal := checkMemory(catalog.Limits.Quotas(), change, survey.Replicas)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.SetQuotas, Quotas: change}, r.Id, r.Deadline)
+	receipt, refusal := s.decide(ctx, command.SetQuotas{Quotas: change}, r.Id, r.Deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
@@ -37,8 +39,8 @@ func (s *service) SetQuotas(ctx context.Context, r *api.SetQuotasRequest) (*api.
 
 // checkMemory refuses a change that lets the state outgrow a replica's machine. One that needs no more
 // memory than before always passes. A replica that is away does not hold up a change, and is named.
-func checkMemory(now, change machine.Quotas, replicas []console.Member) (unchecked []string, refusal *api.Refusal) {
-	need := memoryFor(machine.Quotas{
+func checkMemory(now, change settings.Quotas, replicas []console.Member) (unchecked []string, refusal *api.Refusal) {
+	need := memoryFor(settings.Quotas{
 		Records: cmp.Or(change.Records, now.Records), Receipts: cmp.Or(change.Receipts, now.Receipts),
 		LongReceipts: cmp.Or(change.LongReceipts, now.LongReceipts),
 	})
@@ -58,14 +60,14 @@ func checkMemory(now, change machine.Quotas, replicas []console.Member) (uncheck
 }
 
 // CheckMemoryOf is the check of a change of quotas for one replica, by its status.
-func CheckMemoryOf(own *status.Status, present []status.Quota, change machine.Quotas) *api.Refusal {
+func CheckMemoryOf(own *status.Status, present []status.Quota, change settings.Quotas) *api.Refusal {
 	records, receipts, long := status.Each(present)
-	now := machine.Quotas{Records: records.Limit, Receipts: receipts.Limit, LongReceipts: long.Limit}
+	now := settings.Quotas{Records: records.Limit, Receipts: receipts.Limit, LongReceipts: long.Limit}
 	_, refusal := checkMemory(now, change, []console.Member{{Name: own.Name, Status: own}})
 	return refusal
 }
 
-func memoryFor(q machine.Quotas) float64 {
+func memoryFor(q settings.Quotas) float64 {
 	return status.MemoryFor(q.Records, q.Receipts, q.LongReceipts)
 }
 
@@ -73,6 +75,6 @@ func memoryFor(q machine.Quotas) float64 {
 // time, which moves only with commands, and callers send none to a replica that is not ready.
 func (s *Server) letReceiptsExpire(quotas []status.Quota) {
 	if slices.ContainsFunc(quotas, func(q status.Quota) bool { return q.Name != status.Records && q.Alarm() != "" }) {
-		s.backend.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {})
+		s.backend.Submit(command.Encode(command.Ping{}), func(machine.Receipt, error) {})
 	}
 }

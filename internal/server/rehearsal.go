@@ -14,6 +14,7 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/rehearsal"
 )
 
@@ -22,7 +23,7 @@ const reportEvery = 250 * time.Millisecond
 // Rehearser is a replica that can try other rules on its state.
 type Rehearser interface {
 	// Rehearse calls attend with a participant, once the replica waits for the cue.
-	Rehearse(ctx context.Context, cue machine.ID, attend func(*rehearsal.Participant) error) error
+	Rehearse(ctx context.Context, cue command.ID, attend func(*rehearsal.Participant) error) error
 }
 
 type rehearsalStream = grpc.BidiStreamingServer[api.Direction, api.RehearsalReport]
@@ -56,11 +57,11 @@ func (s *service) Rehearse(stream rehearsalStream) error {
 	return nil
 }
 
-func parseCue(cue []byte) (machine.ID, *api.Refusal) {
-	if len(cue) != len(machine.ID{}) || machine.ID(cue) == (machine.ID{}) {
-		return machine.ID{}, refuse(api.CodeBadRequest, "a cue is 16 random bytes")
+func parseCue(cue []byte) (command.ID, *api.Refusal) {
+	if len(cue) != len(command.ID{}) || command.ID(cue) == (command.ID{}) {
+		return command.ID{}, refuse(api.CodeBadRequest, "a cue is 16 random bytes")
 	}
-	return machine.ID(cue), nil
+	return command.ID(cue), nil
 }
 
 func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStream) error {
@@ -85,11 +86,11 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	if d.Probation != nil {
 		request.Probation, request.Rises = termsOf(d.Probation)
 	}
-	command := machine.Command{Kind: machine.Activate, Replaces: d.Replaces, Repair: d.Repair}
+	var body command.Body = command.Activate{Replaces: d.Replaces, Repair: d.Repair}
 	if d.Job != "" {
-		command = machine.Command{Kind: machine.Job}
+		body = command.Job{}
 	}
-	if refusal := s.harmOf(&command, s.backend.Catalog()); refusal != nil {
+	if refusal := s.harmOf(body, s.backend.Catalog()); refusal != nil {
 		return &rehearsal.Refused{Receipt: machine.Receipt{Index: index, Outcome: machine.Refused, Reason: refusal.Code, Detail: refusal.Message}}
 	}
 	var account any
@@ -165,7 +166,7 @@ func (s *service) Cue(ctx context.Context, request *api.CueRequest) (*api.CueRep
 	cue, refusal := parseCue(request.Cue)
 	if refusal == nil {
 		// Its deadline has passed, so it keeps no receipt and no quota can refuse it. Being in the log is all that it is for.
-		if _, refusal = s.order(ctx, (&machine.Command{Kind: machine.Ping, ID: cue}).Append(nil)); refusal.GetCode() == protocol.DeadlinePassed {
+		if _, refusal = s.order(ctx, (&command.Command{ID: cue, Body: command.Ping{}}).Append(nil)); refusal.GetCode() == protocol.DeadlinePassed {
 			refusal = nil
 		}
 	}

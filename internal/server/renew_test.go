@@ -10,6 +10,7 @@ import (
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -72,8 +73,8 @@ func revokeBesideAnOrder(t *testing.T, kind string) {
 	list.Changes, list.Orders = 1, []voters.Order{orders[kind]}
 	client := clientAs(t, c, "operator")
 	must(t, client.Connect(t.Context()))
-	command := machine.Command{Kind: machine.SetVoters, Voters: list}
-	voter.Submit(command.Append(nil), func(machine.Receipt, error) {})
+	cmd := command.Command{Body: command.SetVoters{Voters: list}}
+	voter.Submit(cmd.Append(nil), func(machine.Receipt, error) {})
 	servertest.Eventually(t, "the list is in the state", func() bool { return voter.Catalog().Voters.Changes == 1 })
 
 	for _, name := range []string{"olga", "caller"} {

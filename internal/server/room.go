@@ -8,11 +8,14 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/replica/govern"
 )
 
 // wouldOutgrow refuses a call that could add to a state which fills a voter's memory, until a ceiling holds that. Even a read adds to it, if it has an id.
-func (s *Server) wouldOutgrow(c *api.Command, catalog *machine.Catalog) *api.Refusal {
+func (s *Server) wouldOutgrow(c *api.Command, catalog *lifecycle.Catalog) *api.Refusal {
 	room := s.advice.Room()
 	if room.Admits(true) {
 		return nil
@@ -27,13 +30,20 @@ func (s *Server) wouldOutgrow(c *api.Command, catalog *machine.Catalog) *api.Ref
 const smallJob = 1 << 10
 
 // wouldCrowd refuses a new module or a new job that the voters have no room to keep. One that they have already is a repeat.
-func (s *Server) wouldCrowd(command []byte) *api.Refusal {
-	var c machine.Command
+func (s *Server) wouldCrowd(cmd []byte) *api.Refusal {
+	var c command.Command
 	room, catalog := s.advice.Room(), s.backend.Catalog()
-	switch {
-	case room.ForCatalog == govern.Plenty || catalog == nil || c.Parse(command) != nil:
-	case c.Kind == machine.Job && int64(len(c.Args)) > max(room.ForCatalog, smallJob) && catalog.LatestRun(c.JobID) == nil,
-		c.Kind == machine.Stage && int64(c.Size) > room.ForCatalog && !catalog.Keeps(c.Module):
+	if room.ForCatalog == govern.Plenty || catalog == nil || c.Parse(cmd) != nil {
+		return nil
+	}
+	var crowds bool
+	switch c := c.Body.(type) {
+	case command.Job:
+		crowds = int64(len(c.Args)) > max(room.ForCatalog, smallJob) && catalog.LatestRun(c.JobID) == nil
+	case command.Stage:
+		crowds = int64(c.Size) > room.ForCatalog && !catalog.Keeps(c.Module)
+	}
+	if crowds {
 		refusal := noRoom(room)
 		refusal.Message = "the voters have no room to keep another module or job, so nothing was changed. `rulebook status` says which of them needs more disk or memory"
 		return refusal
@@ -43,7 +53,7 @@ func (s *Server) wouldCrowd(command []byte) *api.Refusal {
 
 // blameMemory says so, if that is why the ceiling has refused a call. The state machine does not know.
 func (s *Server) blameMemory(refusal *api.Refusal) {
-	if blame := s.advice.Room().MemoryBlame; refusal.Message == machine.UnderCeiling && blame != "" {
+	if blame := s.advice.Room().MemoryBlame; refusal.Message == settings.UnderCeiling && blame != "" {
 		refusal.Code, refusal.Message = protocol.MemoryFull, blame
 	}
 }
@@ -102,7 +112,7 @@ func (s *Server) pingInTurn(ctx context.Context) *api.Refusal {
 
 func (s *Server) orderSharedPing() {
 	p := s.sharedPing.Swap(nil)
-	s.backend.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(r machine.Receipt, err error) {
+	s.backend.Submit(command.Encode(command.Ping{}), func(r machine.Receipt, err error) {
 		if refusal := refusalOf(&r, err); refusal != nil {
 			p.refusal = &api.Refusal{Code: refusal.Code, Message: refusal.Message, Retryable: true}
 		}

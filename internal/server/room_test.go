@@ -3,14 +3,15 @@ package server
 import (
 	"testing"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/govern"
 )
 
 type withOneJob struct{ Backend }
 
-func (withOneJob) Catalog() *machine.Catalog {
-	return &machine.Catalog{Registry: &machine.Registry{Jobs: []machine.JobRun{{ID: "old"}}}}
+func (withOneJob) Catalog() *lifecycle.Catalog {
+	return &lifecycle.Catalog{Registry: &lifecycle.Registry{Jobs: []lifecycle.JobRun{{ID: "old"}}}}
 }
 
 func TestOnlyANewJobNeedsRoom(t *testing.T) {
@@ -21,7 +22,7 @@ func TestOnlyANewJobNeedsRoom(t *testing.T) {
 		refused     bool
 	}{{"new", 5000, 5000, false}, {"new", 5001, 5000, true}, {"old", 5001, 5000, false}, {"small", 1000, -1, false}} {
 		s.advice.SetRoom(govern.Room{ForCatalog: c.room})
-		job := machine.Command{Kind: machine.Job, Name: "gift", JobID: c.id, Args: make([]byte, c.bytes)}
+		job := command.Command{Body: command.Job{Name: "gift", JobID: c.id, Args: make([]byte, c.bytes)}}
 		if refusal := s.wouldCrowd(job.Append(nil)); (refusal != nil) != c.refused {
 			t.Errorf("%+v got %v", c, refusal)
 		}

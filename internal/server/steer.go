@@ -6,28 +6,31 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/outcomes"
 )
 
 // downloadBytes of a module go in one reply.
 const downloadBytes = 8 * protocol.ChunkSize
 
 // decide orders an operator's command, under that operator's name.
-func (s *service) decide(ctx context.Context, command machine.Command, id []byte, deadline int64) (*machine.Receipt, *api.Refusal) {
+func (s *service) decide(ctx context.Context, body command.Body, id []byte, deadline int64) (*machine.Receipt, *api.Refusal) {
 	if refusal := s.mayChange(); refusal != nil {
 		return nil, refusal
 	}
-	if refusal := s.checkHarm(ctx, &command); refusal != nil {
+	if refusal := s.checkHarm(ctx, body); refusal != nil {
 		return nil, refusal
 	}
 	from, key := connOf(ctx), &api.Command{Id: id, Deadline: deadline}
 	if refusal := s.date(from, key); refusal != nil {
 		return nil, refusal
 	}
-	if refusal := identify(&command, key); refusal != nil {
+	cmd := command.Command{By: from.member.Name, Body: body}
+	if refusal := identify(&cmd, key); refusal != nil {
 		return nil, refusal
 	}
-	command.By = from.member.Name
-	return s.order(ctx, command.Append(nil))
+	return s.order(ctx, cmd.Append(nil))
 }
 
 func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activated, error) {
@@ -35,12 +38,11 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	command := machine.Command{
-		Kind: machine.Activate, Module: module, Replaces: a.Replaces, Repair: a.Repair, KeepOld: a.KeepOld, Rehearsal: a.Rehearsal,
-		At: a.At, VoidsSchedule: a.VoidSchedule,
+	activate := command.Activate{
+		Module: module, Replaces: a.Replaces, Repair: a.Repair, KeepOld: a.KeepOld, Rehearsal: a.Rehearsal, At: a.At, VoidsSchedule: a.VoidSchedule,
 	}
-	command.Probation, command.Rises = termsOf(a.Probation)
-	receipt, refusal := s.decide(ctx, command, a.Id, a.Deadline)
+	activate.Probation, activate.Rises = termsOf(a.Probation)
+	receipt, refusal := s.decide(ctx, activate, a.Id, a.Deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
@@ -52,38 +54,38 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 }
 
 // termsOf serves an activation and its rehearsal alike.
-func termsOf(p *api.Probation) (protocol.Terms, machine.Rises) {
+func termsOf(p *api.Probation) (protocol.Terms, outcomes.Rises) {
 	terms := protocol.UsualTerms
 	if p != nil {
 		terms = protocol.Terms{Window: p.Window, Allowed: p.Allowed}
 	}
-	return terms, machine.UsualRises(terms, p.GetExpectedRises())
+	return terms, outcomes.UsualRises(terms, p.GetExpectedRises())
 }
 
 func (s *service) Rollback(ctx context.Context, r *api.RollbackRequest) (*api.Activated, error) {
-	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.Rollback, Replaces: r.Replaces, VoidsSchedule: r.VoidSchedule}, r.Id, r.Deadline)
+	receipt, refusal := s.decide(ctx, command.Rollback{Replaces: r.Replaces, VoidsSchedule: r.VoidSchedule}, r.Id, r.Deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
 	return &api.Activated{Index: receipt.Index, Version: receipt.Version + 1, Time: receipt.Time}, nil
 }
 
-var actions = map[api.Action]machine.Kind{
-	api.Action_ACTION_CANCEL: machine.Cancel, api.Action_ACTION_PAUSE: machine.Pause, api.Action_ACTION_RESUME: machine.Resume,
-	api.Action_ACTION_PAUSE_TIMERS: machine.PauseTimers, api.Action_ACTION_RESUME_TIMERS: machine.ResumeTimers,
+var actions = map[api.Action]command.Body{
+	api.Action_ACTION_CANCEL: command.Cancel{}, api.Action_ACTION_PAUSE: command.Pause{}, api.Action_ACTION_RESUME: command.Resume{},
+	api.Action_ACTION_PAUSE_TIMERS: command.PauseTimers{}, api.Action_ACTION_RESUME_TIMERS: command.ResumeTimers{},
 }
 
 func (s *service) Steer(ctx context.Context, r *api.SteerRequest) (*api.SteerReply, error) {
-	kind, ok := actions[r.Action]
+	body, ok := actions[r.Action]
 	if !ok {
 		return nil, grpcError(refuse(api.CodeBadRequest, "the action must be cancel, pause, resume, pause_timers or resume_timers"))
 	}
-	return s.steer(ctx, machine.Command{Kind: kind}, r.Id, r.Deadline)
+	return s.steer(ctx, body, r.Id, r.Deadline)
 }
 
 // steer is decide, for a command whose answer is its index.
-func (s *service) steer(ctx context.Context, command machine.Command, id []byte, deadline int64) (*api.SteerReply, error) {
-	receipt, refusal := s.decide(ctx, command, id, deadline)
+func (s *service) steer(ctx context.Context, body command.Body, id []byte, deadline int64) (*api.SteerReply, error) {
+	receipt, refusal := s.decide(ctx, body, id, deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
@@ -119,7 +121,7 @@ func outcomesOf(o protocol.Outcomes) *api.OutcomeCounts {
 	return &api.OutcomeCounts{Calls: o.Calls, Declined: o.Declined, Failed: o.Failed}
 }
 
-func scheduleOf(s *machine.Schedule) *api.Schedule {
+func scheduleOf(s *lifecycle.Schedule) *api.Schedule {
 	if s == nil {
 		return nil
 	}

@@ -13,6 +13,8 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
@@ -29,9 +31,9 @@ func TestARevocationSignsNoOrderThatAThiefPlanted(t *testing.T) {
 	must(t, err)
 	planted, err := olga.Sign(voters.Order{Step: voters.Remove, Name: "a1"})
 	must(t, err)
-	command := machine.Command{Kind: machine.SetVoters, Voters: c.File.FirstVoters().Ordered(planted)}
-	command.Voters.Changes = 1
-	voter.Submit(command.Append(nil), func(machine.Receipt, error) {})
+	cmd := command.SetVoters{Voters: c.File.FirstVoters().Ordered(planted)}
+	cmd.Voters.Changes = 1
+	voter.Submit(command.Encode(cmd), func(machine.Receipt, error) {})
 	servertest.Eventually(t, "the list is in the state", func() bool { return voter.Catalog().Voters.Changes == 1 })
 
 	_, err = operator.Revoke(t.Context(), "olga")
@@ -77,7 +79,7 @@ type lyingVoter struct {
 	signed chan []voters.Order
 }
 
-func (l lyingVoter) Catalog() *machine.Catalog {
+func (l lyingVoter) Catalog() *lifecycle.Catalog {
 	catalog := *l.Backend.Catalog()
 	catalog.Voters = l.list
 	return &catalog
@@ -89,12 +91,12 @@ func (l lyingVoter) Status() status.Status {
 	return own
 }
 
-func (l lyingVoter) Submit(command []byte, done func(machine.Receipt, error)) {
-	if c := new(machine.Command); c.Parse(command) == nil && c.Kind == machine.SetVoters {
-		l.signed <- c.Voters.Orders
-		command = (&machine.Command{Kind: machine.Ping}).Append(nil)
+func (l lyingVoter) Submit(cmd []byte, done func(machine.Receipt, error)) {
+	if c := new(command.Command); c.Parse(cmd) == nil && c.Kind() == command.KindSetVoters {
+		l.signed <- c.Body.(command.SetVoters).Voters.Orders
+		cmd = command.Encode(command.Ping{})
 	}
-	l.Backend.Submit(command, done)
+	l.Backend.Submit(cmd, done)
 }
 
 // The operator's client talks to the thief, who says that the removal has happened.
@@ -151,10 +153,10 @@ func TestARevocationWaitsForAVoterThatHasYetToRunTheChange(t *testing.T) {
 	must(t, err)
 	promotion, err := olga.Sign(voters.Order{Step: voters.Promote, Name: "c3"})
 	must(t, err)
-	command := machine.Command{Kind: machine.SetVoters, Voters: c.File.FirstVoters().Ordered(promotion)}
-	command.Voters.Changes = 1
+	cmd := command.SetVoters{Voters: c.File.FirstVoters().Ordered(promotion)}
+	cmd.Voters.Changes = 1
 	servertest.Eventually(t, "the list is in the state", func() bool {
-		voter.Submit(command.Append(nil), func(machine.Receipt, error) {})
+		voter.Submit(command.Encode(cmd), func(machine.Receipt, error) {})
 		return voter.Catalog().Voters.Changes == 1
 	})
 	laggard := laggingVoter{c.Replicas[1].Node, new(atomic.Int32)}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/server/fair"
 )
@@ -185,9 +186,9 @@ func (t *ticket) add(c *api.Command, least int) {
 }
 
 // addEncoded does what wire.AppendSized would, without a second buffer.
-func (t *ticket) addEncoded(c *machine.Command) {
+func (t *ticket) addEncoded(header *command.Command, call command.Call) {
 	start := len(t.commands)
-	t.commands = c.Append(t.commands)
+	t.commands = header.AppendCall(t.commands, call)
 	var room [binary.MaxVarintLen64]byte
 	t.commands = slices.Insert(t.commands, start, binary.AppendUvarint(room[:0], uint64(len(t.commands)-start))...)
 }

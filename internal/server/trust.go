@@ -6,7 +6,8 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 )
 
@@ -22,19 +23,19 @@ func (s *service) Trust(ctx context.Context, r *api.TrustRequest) (*api.SteerRep
 		return nil, grpcError(refusal)
 	}
 	if !release.ProbationJudgesCallers.At(catalog.Level) { // a voter of an earlier release would halt at the command
-		return nil, grpcError(refuse(protocol.WrongLevel, "%s", machine.NoTrustYet(catalog.Level)))
+		return nil, grpcError(refuse(protocol.WrongLevel, "%s", settings.NoTrustYet(catalog.Level)))
 	}
-	command := machine.Command{Kind: machine.Trust, Name: r.Name}
+	var body command.Body = command.Trust{Name: r.Name}
 	if r.Withdraw {
-		command.Kind = machine.Distrust
+		body = command.Distrust{Name: r.Name}
 	}
-	return s.steer(ctx, command, r.Id, r.Deadline)
+	return s.steer(ctx, body, r.Id, r.Deadline)
 }
 
 // trustDeveloper follows the raise of a development cluster, whose one caller a new one trusts from the start.
 func (s *service) trustDeveloper(ctx context.Context, level int) (refusal *api.Refusal) {
 	if s.credentials == nil && release.ProbationJudgesCallers.At(level) {
-		_, refusal = s.decide(ctx, machine.Command{Kind: machine.Trust, Name: developer.Name}, nil, 0)
+		_, refusal = s.decide(ctx, command.Trust{Name: developer.Name}, nil, 0)
 	}
 	return refusal
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -19,11 +20,11 @@ type overtaken struct {
 	first func()
 }
 
-func (o overtaken) Submit(command []byte, done func(machine.Receipt, error)) {
-	if machine.KindOf(command) == machine.SetVoters {
+func (o overtaken) Submit(cmd []byte, done func(machine.Receipt, error)) {
+	if command.KindOf(cmd) == command.KindSetVoters {
 		o.first()
 	}
-	o.Backend.Submit(command, done)
+	o.Backend.Submit(cmd, done)
 }
 
 // A client repeats a request that an election has left without an answer, and the first copy may be ordered after all.

@@ -6,7 +6,7 @@
 
 **Cause.** The invariants were only in comments.
 
-**Fix.** A pass has one enumerated state. Its invariants are checked at each change and after decoding (`internal/machine/invariants.go`), and a broken one is a halt that says which.
+**Fix.** A pass has one enumerated state. Its invariants are checked at each change and after decoding (`internal/machine/lifecycle/passes.go`), and a broken one is a halt that says which.
 
 **Test.** `TestABrokenPassHaltsAndIsNotRestored`.
 

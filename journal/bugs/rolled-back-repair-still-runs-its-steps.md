@@ -6,7 +6,7 @@
 
 **Cause.** Only a conversion was held when its repair was dropped. Timers and jobs kept the repair's code, so that no key would be refused.
 
-**Fix.** From level 5 they are held too, with an alarm, until another repair (`internal/machine/held.go`). To give them back to the earlier code was the other choice, but that is the code which needed repair.
+**Fix.** From level 5 they are held too, with an alarm, until another repair (`internal/machine/lifecycle/held.go`). To give them back to the earlier code was the other choice, but that is the code which needed repair.
 
 **Test.** `repair-x-rollback.txt`, `TestEqualAccountsEndEqual` and `TestSteps`.
 

@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 )
 
@@ -20,7 +21,7 @@ func startAtLevel2(t *testing.T) (b *Book, raise func()) {
 	b.must(err)
 	t.Cleanup(m.Close)
 	b.machine = m
-	return b, func() { b.apply(machine.Command{Kind: machine.RaiseLevel, Level: release.Mended}) }
+	return b, func() { b.apply(command.Command{Body: command.RaiseLevel{Level: release.Mended}}) }
 }
 
 func expect(t *testing.T, a Answer, outcome, reason string) {
@@ -63,15 +64,15 @@ func TestBulkyArgumentsAreNoFailureOfTheRules(t *testing.T) {
 func TestBulkyArgumentsHoldUpNoSequence(t *testing.T) {
 	b := Start(t, "testdata/nested")
 	first := b.machine.Catalog().Active()
-	b.apply(machine.Command{Kind: machine.Stage, Module: first.Module, Size: first.Size})
-	b.apply(machine.Command{Kind: machine.Ready, Module: first.Module, Voter: 1})
-	b.apply(machine.Command{Kind: machine.Activate, Module: first.Module, Replaces: 1, Probation: protocol.UsualTerms})
-	call := machine.Command{Kind: machine.Call, Method: "count", ID: machine.ID{1}, Deadline: b.now.UnixNano(), Sequence: 1}
-	call.Args = bytes.Repeat([]byte{1<<3 | 2, 0}, 2000)
+	b.apply(command.Command{Body: command.Stage{Module: first.Module, Size: first.Size}})
+	b.apply(command.Command{Body: command.Ready{Module: first.Module, Voter: 1}})
+	b.apply(command.Command{Body: command.Activate{Module: first.Module, Replaces: 1, Probation: protocol.UsualTerms}})
+	call := command.Command{ID: command.ID{1}, Deadline: b.now.UnixNano(), Sequence: 1}
+	call.Body = command.Call{Method: "count", Args: bytes.Repeat([]byte{1<<3 | 2, 0}, 2000)}
 	if r := b.apply(call); r.Outcome != machine.Refused || r.Reason != protocol.Skipped {
 		t.Errorf("the bulky call got %+v", r)
 	}
-	call.Args, call.Sequence = nil, 2
+	call.Body, call.Sequence = command.Call{Method: "count"}, 2
 	if r := b.apply(call); r.Outcome != machine.OK {
 		t.Errorf("the next call got %+v", r)
 	}
@@ -85,7 +86,7 @@ func TestBulkyArgumentsHoldUpNoSequence(t *testing.T) {
 	b.machine, err = machine.Restore(&saved, machine.Options{Loader: loader{}})
 	b.must(err)
 	t.Cleanup(b.machine.Close)
-	at, err := machine.ParsePosition(b.apply(machine.Command{Kind: machine.Ping, ID: call.ID, Sequence: 1}).Reply)
+	at, err := machine.ParsePosition(b.apply(command.Command{ID: call.ID, Sequence: 1, Body: command.Ping{}}).Reply)
 	if b.must(err); at != (machine.Position{Ran: 2, Skipped: 1}) {
 		t.Errorf("after a snapshot, the sequence is at %+v", at)
 	}
@@ -95,10 +96,10 @@ func TestBulkyArgumentsHoldUpNoSequence(t *testing.T) {
 func TestEveryFailureOfASequenceCountsAgainstAProbation(t *testing.T) {
 	b := Start(t, "testdata/nested")
 	first := b.machine.Catalog().Active()
-	b.apply(machine.Command{Kind: machine.Stage, Module: first.Module, Size: first.Size})
-	b.apply(machine.Command{Kind: machine.Ready, Module: first.Module, Voter: 1})
-	b.apply(machine.Command{Kind: machine.Activate, Module: first.Module, Replaces: 1, Probation: protocol.UsualTerms})
-	call := machine.Command{Kind: machine.Call, Method: "count", ID: machine.ID{1}, Deadline: b.now.UnixNano(), Args: bytes.Repeat([]byte{1<<3 | 2, 0}, 2000)}
+	b.apply(command.Command{Body: command.Stage{Module: first.Module, Size: first.Size}})
+	b.apply(command.Command{Body: command.Ready{Module: first.Module, Voter: 1}})
+	b.apply(command.Command{Body: command.Activate{Module: first.Module, Replaces: 1, Probation: protocol.UsualTerms}})
+	call := command.Command{ID: command.ID{1}, Deadline: b.now.UnixNano(), Body: command.Call{Method: "count", Args: bytes.Repeat([]byte{1<<3 | 2, 0}, 2000)}}
 	for range 101 {
 		if call.Sequence++; b.apply(call).Outcome != machine.Failed {
 			return

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/schema"
 )
@@ -48,7 +48,7 @@ func (b *Book) Row(table, key string) Record {
 // Due returns the time that a key's timer is set to, or the zero time.
 func (b *Book) Due(timer, key string) time.Time {
 	b.t.Helper()
-	id := slices.IndexFunc(b.machine.Catalog().Timers, func(t machine.Timer) bool { return t.Name == timer })
+	id := slices.IndexFunc(b.machine.Catalog().Timers, func(t lifecycle.Timer) bool { return t.Name == timer })
 	if id < 0 {
 		b.t.Fatalf("no version has had a timer %q", timer)
 	}
@@ -68,7 +68,7 @@ func (b *Book) tableID(name string) uint8 {
 }
 
 func (b *Book) findTable(name string) int {
-	return slices.IndexFunc(b.machine.Catalog().Tables, func(t machine.Table) bool { return t.String() == name })
+	return slices.IndexFunc(b.machine.Catalog().Tables, func(t lifecycle.Table) bool { return t.String() == name })
 }
 
 // entry returns an empty one if the key has none.

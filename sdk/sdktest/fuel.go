@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
 )
@@ -16,9 +16,9 @@ import (
 const leastShown = 10_000 // a hundredth of a command's fuel
 
 // costs runs a failed call again, and lists what burned most of its fuel.
-func (b *Book) costs(v *machine.Version, caller, method string, args []byte) (string, error) {
+func (b *Book) costs(v *lifecycle.Version, caller, method string, args []byte) (string, error) {
 	program, err := once(&profiled, v.Module, func() (*sandbox.Program, error) {
-		return sandbox.Load(b.machine.Module(v.Module), sandbox.Options{Interpreter: true, Profile: true})
+		return sandbox.Load(b.machine.Catalog().ModuleWithHash(v.Module), sandbox.Options{Interpreter: true, Profile: true})
 	})
 	if err != nil {
 		return "", err

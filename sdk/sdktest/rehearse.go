@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/rehearsal"
 )
 
@@ -15,12 +16,12 @@ import (
 const pastBytes = 8 << 20
 
 // rehearse makes the plan that `rulebook upgrade` would, from the test's records and calls.
-func (b *Book) rehearse(activate machine.Command, o options) (*plan.Plan, error) {
+func (b *Book) rehearse(activate command.Activate, o options) (*plan.Plan, error) {
 	if err := b.checkHeld(); err != nil && !activate.Repair {
 		return nil, err
 	}
 	host := rehearsal.Host{Loader: loader{}, Cores: 4, Workers: 1, Aside: func(work func()) { work() }} // With fewer cores, it would rest.
-	p := rehearsal.NewParticipant(b.t.Context(), host, machine.ID{})
+	p := rehearsal.NewParticipant(b.t.Context(), host, command.ID{})
 	defer p.Leave()
 	p.Show(b.past.Scene(b.machine, p.Cue()))
 	_, since, err := p.Await()

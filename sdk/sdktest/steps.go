@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/schema"
 )
@@ -91,13 +91,13 @@ func (b *Book) publishEvents(emitted entry.Events, d *schema.Description, at tim
 // PauseTimers leaves the timers that come due to the calls that touch their keys, as when a cluster's background is behind.
 func (b *Book) PauseTimers() {
 	b.t.Helper()
-	b.must(b.order(machine.Command{Kind: machine.PauseTimers}))
+	b.must(b.order(command.Command{Body: command.PauseTimers{}}))
 }
 
 // ResumeTimers ends that, and runs those that are due.
 func (b *Book) ResumeTimers() {
 	b.t.Helper()
-	b.must(b.order(machine.Command{Kind: machine.ResumeTimers}))
+	b.must(b.order(command.Command{Body: command.ResumeTimers{}}))
 	b.wake()
 }
 
@@ -117,7 +117,7 @@ func (b *Book) wake() {
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(due), func(x, y string) int { return cmp.Or(cmp.Compare(due[x], due[y]), cmp.Compare(x, y)) }) {
 		for behind := true; behind; {
-			receipt := b.apply(machine.Command{Kind: machine.Wake, Key: []byte(key)})
+			receipt := b.apply(command.Command{Body: command.Wake{Key: []byte(key)}})
 			behind = receipt.Reason == protocol.CatchingUp
 		}
 	}
@@ -137,10 +137,10 @@ func (b *Book) StartJob(name string, args any) error {
 		return err
 	}
 	catalog := b.machine.Catalog()
-	c := machine.Command{Kind: machine.Job, JobID: fmt.Sprint(len(catalog.Jobs)), Name: name}
+	c := command.Job{JobID: fmt.Sprint(len(catalog.Jobs)), Name: name}
 	d := catalog.Active().Description
 	if i, ok := d.Job(name); ok {
 		c.Args = b.arguments(name, d.Jobs[i].Args, args)
 	}
-	return b.order(c)
+	return b.order(command.Command{Body: c})
 }

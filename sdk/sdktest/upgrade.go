@@ -7,6 +7,8 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/sheet"
 )
 
@@ -96,7 +98,7 @@ func (b *Book) Repair(rules string, options ...Option) error {
 func (b *Book) Rollback() error {
 	b.t.Helper()
 	defer b.wake()
-	return b.order(machine.Command{Kind: machine.Rollback, Replaces: b.machine.Catalog().Active().Number})
+	return b.order(command.Command{Body: command.Rollback{Replaces: b.machine.Catalog().Active().Number}})
 }
 
 // Sweep takes the entries that no command has touched through the running migration or job. It returns the keys of those that are stuck.
@@ -104,7 +106,7 @@ func (b *Book) Sweep() (stuck []string) {
 	b.t.Helper()
 	b.printed = nil
 	for b.machine.Catalog().Sweeping() {
-		b.apply(machine.Command{Kind: machine.Sweep})
+		b.apply(command.Command{Body: command.Sweep{}})
 	}
 	b.wake()
 	migration := b.machine.Catalog().Migration
@@ -120,14 +122,14 @@ func (b *Book) Sweep() (stuck []string) {
 // Drop removes the rows that [KeepOld] kept in a table such as record@1.
 func (b *Book) Drop(table string) {
 	b.t.Helper()
-	b.must(b.order(machine.Command{Kind: machine.DropTable, Name: table}))
+	b.must(b.order(command.Command{Body: command.DropTable{Name: table}}))
 	b.Sweep()
 }
 
 func (b *Book) activate(rules string, o options, repair bool) (err error) {
 	b.t.Helper()
 	active := b.machine.Catalog().Active()
-	module := b.machine.Module(active.Module)
+	module := b.machine.Catalog().ModuleWithHash(active.Module)
 	o.sheets.Replaced, err = sheet.In(module, active.Description)
 	b.must(err)
 	if rules != "" {
@@ -136,18 +138,17 @@ func (b *Book) activate(rules string, o options, repair bool) (err error) {
 	if module, err = b.fill(module, o.sheets); err != nil {
 		return err
 	}
-	var commands []machine.Command
+	var commands []command.Command
 	hash := protocol.HashOf(module)
 	for chunk := range slices.Chunk(module, protocol.ChunkSize) {
 		offset := uint32(len(commands) * protocol.ChunkSize)
-		commands = append(commands, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: offset, Chunk: chunk})
+		commands = append(commands, command.Command{Body: command.Stage{Module: hash, Size: uint32(len(module)), Offset: offset, Chunk: chunk}})
 	}
-	if err := b.order(append(commands, machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})...); err != nil {
+	if err := b.order(append(commands, command.Command{Body: command.Ready{Module: hash, Voter: 1}})...); err != nil {
 		return err
 	}
-	activate := machine.Command{
-		Kind: machine.Activate, Module: hash, Replaces: active.Number, Repair: repair, KeepOld: o.keepOld,
-		Probation: o.probation, Rises: machine.UsualRises(o.probation, strings.Join(o.rises, ",")),
+	activate := command.Activate{
+		Module: hash, Replaces: active.Number, Repair: repair, KeepOld: o.keepOld, Probation: o.probation, Rises: outcomes.UsualRises(o.probation, strings.Join(o.rises, ",")),
 	}
 	if g := b.machine.Catalog().Migration; repair && !o.noKeepOld && g != nil && g.KeepOld {
 		activate.KeepOld = true
@@ -160,9 +161,9 @@ func (b *Book) activate(rules string, o options, repair bool) (err error) {
 		return err
 	}
 	activate.KeepOld = plan.KeepOld
-	commands = []machine.Command{activate}
+	commands = []command.Command{{Body: activate}}
 	if g := b.machine.Catalog().Migration; repair && g != nil && g.Paused {
-		commands = append(commands, machine.Command{Kind: machine.Resume})
+		commands = append(commands, command.Command{Body: command.Resume{}})
 	}
 	defer b.wake() // A new version tries the failed timers again.
 	return b.order(commands...)
@@ -183,7 +184,7 @@ func (b *Book) fill(module []byte, sheets build.Sheets) ([]byte, error) {
 // Trust lets a caller's calls decide a probation alone, as "rulebook trust" does. A book begins by trusting only "dev".
 func (b *Book) Trust(caller string) {
 	b.t.Helper()
-	if r := b.apply(machine.Command{Kind: machine.Trust, Name: caller}); r.Outcome != machine.OK {
+	if r := b.apply(command.Command{Body: command.Trust{Name: caller}}); r.Outcome != machine.OK {
 		b.t.Fatalf("cannot trust the caller: %s", r.Detail)
 	}
 }

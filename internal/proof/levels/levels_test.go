@@ -22,6 +22,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/node/storage"
@@ -145,8 +146,8 @@ func (f fixtures) replay(t *testing.T) string {
 		}
 		var kinds []string
 		_, err := state.Run([]consensus.Batch{batch}, node.End, func(encoded []byte, r *machine.Receipt) {
-			kinds = append(kinds, strings.TrimSuffix(fmt.Sprintf("%v:%s", machine.KindOf(encoded), r.Reason), ":"))
-			if c := new(machine.Command); c.Parse(encoded) != nil || !bytes.HasSuffix(encoded, c.Append(nil)) { // stamps come first
+			kinds = append(kinds, strings.TrimSuffix(fmt.Sprintf("%v:%s", command.KindOf(encoded), r.Reason), ":"))
+			if c := new(command.Command); c.Parse(encoded) != nil || !bytes.HasSuffix(encoded, c.Append(nil)) { // stamps come first
 				t.Errorf("the command %x is now written as %x", encoded, c.Append(nil))
 			}
 		})

@@ -12,6 +12,7 @@ import (
 
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/proof/drill/workload"
 )
 
@@ -79,7 +80,7 @@ func (r *rig) memoryRatio() float64 {
 	return float64(resident*os.Getpagesize()) / float64(usage.Bytes-keys)
 }
 
-func (r *rig) add(c *machine.Command) {
+func (r *rig) add(c *command.Command) {
 	start := len(r.text)
 	r.text = c.Append(r.text)
 	r.batch = append(r.batch, r.text[start:])
@@ -91,7 +92,7 @@ func (r *rig) addCall(args model.Args) {
 	if r.args, err = m.Args.Marshal(r.args[:0], args); err != nil {
 		r.b.Fatal(err)
 	}
-	c := machine.Command{Kind: machine.Call, Method: m.Name, Args: r.args}
+	c := command.Command{Body: command.Call{Method: m.Name, Args: r.args}}
 	if !m.ReadOnly {
 		binary.LittleEndian.PutUint64(c.ID[:], rand.Uint64())
 		binary.LittleEndian.PutUint64(c.ID[8:], rand.Uint64())
@@ -150,7 +151,7 @@ func (r *rig) upgrade(label string) {
 func (r *rig) sweep() int {
 	records := r.machine.Usage().Unconverted
 	for r.machine.Catalog().Migration != nil {
-		r.add(&machine.Command{Kind: machine.Sweep, Records: 256})
+		r.add(&command.Command{Body: command.Sweep{Records: 256}})
 		r.flush()
 	}
 	return int(records)

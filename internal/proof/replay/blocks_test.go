@@ -14,6 +14,7 @@ import (
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/rehearsal/past"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/apply"
@@ -105,7 +106,7 @@ func (p *performance) perform() {
 			p.advance(min(1+p.IntN(6), len(p.batches)-p.next))
 		}
 		if scene == nil && p.next >= len(p.batches)-8 {
-			scene = p.past.Scene(p.m, machine.ID{})
+			scene = p.past.Scene(p.m, command.ID{})
 			defer scene.Close()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/proof/drill/workload"
 )
 
@@ -52,7 +53,7 @@ func (r *rig) steady(file *workload.File, calls, records int) (batches []machine
 			continue
 		}
 		if records > 0 {
-			r.add(&machine.Command{Kind: machine.Sweep, Records: uint32(records)})
+			r.add(&command.Command{Body: command.Sweep{Records: uint32(records)}})
 			r.batch = slices.Insert(r.batch[:calls], calls/2, r.batch[calls])
 		}
 		batches, r.batch, r.text = append(batches, machine.Batch{Time: r.now, Commands: r.batch}), nil, nil

@@ -19,6 +19,8 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/schema"
 )
@@ -65,7 +67,7 @@ func BenchmarkMachine(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(300)) // as a replica does
 	program(b, *nextRules)
 	for b.Loop() {
-		genesis := machine.Genesis{Seed: 1, Voters: voters, Level: *formatLevel, Time: launch, Module: module(b, *firstRules), Limits: machine.Limits{StateBytes: 24 << 30}}
+		genesis := machine.Genesis{Seed: 1, Voters: voters, Level: *formatLevel, Time: launch, Module: module(b, *firstRules), Limits: settings.Limits{StateBytes: 24 << 30}}
 		if *formatLevel > 3 {
 			genesis.Limits.StateBytes = 256 << 30
 		}
@@ -108,9 +110,9 @@ func recordReels(b *testing.B, file workload.File, calls int) [][]byte {
 func recordReel(reel []byte, file workload.File, rules *schema.Description, number int) []byte {
 	people, random := file.Population(), rand.New(rand.NewPCG(1, uint64(number)))
 	resends, written := map[int][]byte{}, 0
-	write := func(command []byte) {
-		for ; command != nil && written < reelCalls; command = resends[written] {
-			reel = append(append(reel, byte(len(command))), command...)
+	write := func(cmd []byte) {
+		for ; cmd != nil && written < reelCalls; cmd = resends[written] {
+			reel = append(append(reel, byte(len(cmd))), cmd...)
 			written++
 		}
 	}
@@ -127,7 +129,7 @@ func recordReel(reel []byte, file workload.File, rules *schema.Description, numb
 		a := people.Args(c.Op)
 		m := method(rules, a.Method())
 		args, _ = m.Args.Marshal(args[:0], a) // The machine would refuse bad ones, which ends the benchmark.
-		call := machine.Command{Kind: machine.Call, By: "gateway", Method: m.Name, Args: args}
+		call := command.Command{By: "gateway", Body: command.Call{Method: m.Name, Args: args}}
 		if !m.ReadOnly {
 			binary.LittleEndian.PutUint64(call.ID[:], random.Uint64())
 			binary.LittleEndian.PutUint64(call.ID[8:], random.Uint64())
@@ -137,7 +139,7 @@ func recordReel(reel []byte, file workload.File, rules *schema.Description, numb
 			}
 		}
 		if random.Float64() < *pingShare {
-			call = machine.Command{Kind: machine.Ping, By: "gateway"}
+			call = command.Command{By: "gateway", Body: command.Ping{}}
 		}
 		if encoded = call.Append(encoded[:0]); c.Resend {
 			resends[written+1+random.IntN(2000)] = slices.Clone(encoded)
@@ -188,7 +190,7 @@ func (r *lane) open(people workload.Population) int {
 	for op := range people.Provision() {
 		a := people.Args(op)
 		m := method(r.machine.Catalog().Active().Description, a.Method())
-		call := machine.Command{Kind: machine.Call, Method: m.Name, Args: must(m.Args.Marshal(nil, a))(r.b)}
+		call := command.Command{Body: command.Call{Method: m.Name, Args: must(m.Args.Marshal(nil, a))(r.b)}}
 		if commands = append(commands, call.Append(nil)); len(commands) == batch {
 			r.apply(r.hearers.batch(r.now, commands))
 			commands = commands[:0]
@@ -199,10 +201,11 @@ func (r *lane) open(people workload.Population) int {
 }
 
 func (r *lane) upgrade(label string) {
-	for _, c := range upgradeCommands(module(r.b, label), 1) {
-		if c.Probation = protocol.UsualTerms; *longProbation {
-			c.Probation.Window = math.MaxInt32
-		}
+	terms := protocol.UsualTerms
+	if *longProbation {
+		terms.Window = math.MaxInt32
+	}
+	for _, c := range upgradeOnTerms(module(r.b, label), command.Activate{Replaces: 1, Probation: terms}) {
 		r.apply(r.hearers.batch(r.now, [][]byte{c.Append(nil)}))
 	}
 	if r.machine.Catalog().Migration == nil {
@@ -212,7 +215,7 @@ func (r *lane) upgrade(label string) {
 
 // rewrite goes on to the end of the reel in which the migration ends, so that it stops at one place for any -job that divides a reel.
 func (r *lane) rewrite() int {
-	step := machine.Command{Kind: machine.Sweep, Records: uint32(*sweptPerCall * float64(*batchCalls))}
+	step := command.Command{Body: command.Sweep{Records: uint32(*sweptPerCall * float64(*batchCalls))}}
 	return r.serve(step.Append(nil), func(served int) bool {
 		return r.machine.Catalog().Migration != nil || served%reelCalls >= max(*peakJob, *batchCalls)
 	})

@@ -17,6 +17,8 @@ import (
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/replica/recent"
 )
 
@@ -86,7 +88,7 @@ type composer struct {
 	t        *testing.T
 	m        *machine.Machine
 	now      int64
-	sent     []machine.Command
+	sent     []command.Command
 	receipts hash.Hash
 	busy     int // one call in so many goes to a few busy keys
 }
@@ -101,7 +103,7 @@ func composeMedley(t *testing.T, seed uint64) *medley {
 	c := &composer{Rand: rand.New(rand.NewPCG(seed, 37)), t: t, now: launch, receipts: sha256.New()}
 	c.met, c.genesis = map[string]int{}, machine.Genesis{
 		Seed: seed, Voters: voters, Level: 3 - int(seed%2), Time: launch, Module: counterRules(1, 0, false), Relays: []string{"ann", "bob:add"},
-		Limits: machine.Limits{DigestEvery: 97, StateBytes: 1 << 30, ReceiptBytes: 1 << 30, LongReceiptBytes: 1 << 29},
+		Limits: settings.Limits{DigestEvery: 97, StateBytes: 1 << 30, ReceiptBytes: 1 << 30, LongReceiptBytes: 1 << 29},
 	}
 	c.m = must(machine.New(c.genesis, machine.Options{Loader: compiler, RecallBytes: medleyRecall}))(t)
 	defer c.m.Close()
@@ -122,21 +124,21 @@ func (c *composer) countVersions() {
 func (c *composer) compose() {
 	c.traffic(10)
 	c.squeeze()
-	c.activate(counterRules(1, 1, false), machine.Command{Probation: protocol.Terms{Window: 5000, Allowed: 4}}) // it fails
+	c.activate(counterRules(1, 1, false), command.Activate{Probation: protocol.Terms{Window: 5000, Allowed: 4}}) // it fails
 	c.traffic(6)
-	c.operate(machine.Command{Kind: machine.Revoke, Name: "eve"})
-	c.operate(machine.Command{Kind: machine.RaiseLevel, Level: 3})
-	c.activate(counterRules(2, 0, false), machine.Command{Probation: protocol.Terms{Window: 500, Allowed: 100}})
+	c.operate(command.Command{Body: command.Revoke{Name: "eve"}})
+	c.operate(command.Command{Body: command.RaiseLevel{Level: 3}})
+	c.activate(counterRules(2, 0, false), command.Activate{Probation: protocol.Terms{Window: 500, Allowed: 100}})
 	c.traffic(3)
 	c.squeeze()
 	for c.m.Catalog().Sweeping() {
 		c.traffic(1)
 	}
 	c.traffic(3)
-	c.activate(counterRules(2, 0, true), machine.Command{Repair: true})
-	c.operate(machine.Command{Kind: machine.Pause})
+	c.activate(counterRules(2, 0, true), command.Activate{Repair: true})
+	c.operate(command.Command{Body: command.Pause{}})
 	c.convertByCalls()
-	c.activate(counterRules(2, 2, true), machine.Command{At: c.now + int64(time.Second)})
+	c.activate(counterRules(2, 2, true), command.Activate{At: c.now + int64(time.Second)})
 	for c.m.Catalog().Schedule.Pending() {
 		c.traffic(1)
 	}
@@ -149,22 +151,22 @@ func (c *composer) squeeze() {
 	for i := range 3 {
 		tight, used := roomy, c.m.Usage().Quotas(&c.m.Catalog().Limits)[i].Used
 		*[]*int64{&tight.Records, &tight.Receipts, &tight.LongReceipts}[i] = used - int64(min(i, 1))*used/12 + 300
-		c.operate(machine.Command{Kind: machine.SetQuotas, Quotas: tight})
+		c.operate(command.Command{Body: command.SetQuotas{Quotas: tight}})
 		c.traffic(3)
 	}
-	c.operate(machine.Command{Kind: machine.SetQuotas, Quotas: roomy})
-	c.operate(machine.Command{Kind: machine.Resume})
+	c.operate(command.Command{Body: command.SetQuotas{Quotas: roomy}})
+	c.operate(command.Command{Body: command.Resume{}})
 }
 
 // convertByCalls has the migration end in the midst of a block.
 func (c *composer) convertByCalls() {
 	c.beginBatch()
 	for n := range medleyKeys {
-		c.apply((&machine.Command{Kind: machine.Call, Method: "show", Args: counterArgs(medleyKey(n), "k", 1)}).Append(nil))
+		c.apply(command.Encode(command.Call{Method: "show", Args: counterArgs(medleyKey(n), "k", 1)}))
 	}
 	for range 300 { // for the keys that only a chase can name
 		for _, method := range []string{"add", "chase"} {
-			c.apply((&machine.Command{Kind: machine.Call, Method: method, Args: counterArgs("pointer", "k", 1)}).Append(nil))
+			c.apply(command.Encode(command.Call{Method: method, Args: counterArgs("pointer", "k", 1)}))
 		}
 	}
 	if g := c.m.Catalog().Migration; g != nil {
@@ -172,17 +174,17 @@ func (c *composer) convertByCalls() {
 	}
 }
 
-func (c *composer) activate(wasm []byte, terms machine.Command) {
-	for _, step := range upgradeCommands(wasm, c.m.Catalog().Active().Number) {
-		step.Probation, step.Repair, step.At = terms.Probation, terms.Repair, terms.At
+func (c *composer) activate(wasm []byte, terms command.Activate) {
+	terms.Replaces = c.m.Catalog().Active().Number
+	for _, step := range upgradeOnTerms(wasm, terms) {
 		c.operate(step)
 	}
 }
 
-func (c *composer) operate(command machine.Command) {
-	command.By, command.Deadline = "operator", c.now+int64(time.Minute)
-	binary.LittleEndian.PutUint64(command.ID[:], c.Uint64())
-	c.apply(command.Append(nil))
+func (c *composer) operate(cmd command.Command) {
+	cmd.By, cmd.Deadline = "operator", c.now+int64(time.Minute)
+	binary.LittleEndian.PutUint64(cmd.ID[:], c.Uint64())
+	c.apply(cmd.Append(nil))
 }
 
 func (c *composer) beginBatch() {
@@ -210,39 +212,39 @@ func (c *composer) key() string {
 }
 
 func (c *composer) command() []byte {
-	call := machine.Command{
-		Kind: machine.Call, By: anyOf(c.Rand, "ann", "ann", "ann", "ann", "bob", "bob", "", "eve"), Args: counterArgs(c.key(), c.key(), c.IntN(200)),
-		Method:   anyOf(c.Rand, "add", "add", "add", "add", "add", "add", "move", "move", "chase", "remove", "show"),
-		Deadline: c.now + int64(anyOf(c.Rand, 0, time.Second, 5*time.Second, time.Minute)),
+	by, body := anyOf(c.Rand, "ann", "ann", "ann", "ann", "bob", "bob", "", "eve"), command.Call{
+		Args:   counterArgs(c.key(), c.key(), c.IntN(200)),
+		Method: anyOf(c.Rand, "add", "add", "add", "add", "add", "add", "move", "move", "chase", "remove", "show"),
 	}
+	call := command.Command{By: by, Deadline: c.now + int64(anyOf(c.Rand, 0, time.Second, 5*time.Second, time.Minute)), Body: body}
 	binary.LittleEndian.PutUint64(call.ID[:], c.Uint64())
 	var stamp []byte
 	switch n := c.IntN(400); {
 	case n < 1:
-		call = machine.Command{Kind: machine.Sweep, Records: uint32(c.IntN(800))}
+		call = command.Command{Body: command.Sweep{Records: uint32(c.IntN(800))}}
 	case n < 5:
-		call.Method = "crash"
+		call.Body = command.Call{Method: "crash", Args: body.Args}
 	case n < 8:
-		call.Method = "unknown"
+		call.Body = command.Call{Method: "unknown", Args: body.Args}
 	case n < 12:
 		call.Deadline = c.now - int64(time.Second)
 	case n < 20:
-		call.Kind = machine.Ping
+		call.Body = command.Ping{}
 	case n < 23:
-		call.Method, call.Args = "echo", counterArgs(c.key(), strings.Repeat("x", anyOf(c.Rand, 400, 600, 600, 5000, 40_000)), 1)
+		call.Body = command.Call{Method: "echo", Args: counterArgs(c.key(), strings.Repeat("x", anyOf(c.Rand, 400, 600, 600, 5000, 40_000)), 1)}
 	case n < 50:
-		call.ID = machine.ID{}
+		call.ID = command.ID{}
 	case n < 110:
 		call.Life, call.Grace = int64(anyOf(c.Rand, time.Second, 5*time.Minute, time.Hour, time.Hour, 30*time.Hour)), c.IntN(2) == 0
 	case n < 130:
-		stamp = machine.AppendStamp(nil, anyOf(c.Rand, "observer", "observer", "eve"))
+		stamp = command.AppendStamp(nil, anyOf(c.Rand, "observer", "observer", "eve"))
 	case n < 145:
-		call.ID, call.By, call.Kind = machine.ID{byte(1 + c.IntN(3))}, "ann", anyOf(c.Rand, machine.Call, machine.Call, machine.Call, machine.Ping)
+		call.ID, call.By, call.Body = command.ID{byte(1 + c.IntN(3))}, "ann", anyOf(c.Rand, call.Body, call.Body, call.Body, command.Body(command.Ping{}))
 		call.Sequence = c.m.RanInSequence(&call) + anyOf[uint64](c.Rand, 1, 1, 1, 1, 2)
 	case n < 175 && len(c.sent) > 0:
 		first := c.sent[max(len(c.sent)-1-c.IntN(anyOf(c.Rand, 20, 2000)), 0)]
-		if c.IntN(4) == 0 { // another call, which a plan puts in another group
-			first.Args = call.Args
+		if sent, isCall := first.Body.(command.Call); c.IntN(4) == 0 && isCall { // another call, which a plan puts in another group
+			first.Body = command.Call{Method: sent.Method, Args: body.Args}
 		}
 		first.Deadline = anyOf(c.Rand, first.Deadline, call.Deadline)
 		call = first

@@ -11,6 +11,8 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/release"
 )
@@ -40,7 +42,7 @@ func BenchmarkMemory(b *testing.B) {
 				anonymousGiB(b)-traffic, float64(usage.Bytes)/(1<<30), float64(usage.ReceiptBytes)/(1<<30), status.MemoryFor(q[0].Used, q[1].Used, q[2].Used)/(1<<30))
 		}
 		genesis := machine.Genesis{Seed: 1, Voters: voters, Level: release.Highest, Time: launch, Module: module(b, "v1")}
-		genesis.Limits = machine.MostQuotasAt(genesis.Level).Limits()
+		genesis.Limits = settings.MostQuotasAt(genesis.Level).Limits()
 		r.machine = must(machine.New(genesis, machine.Options{Loader: compiler, Workers: *peakWorkers}))(b)
 		r.hearers = newHearers(r.machine)
 		r.phase("open", func() int { return r.open(file.Population()) })
@@ -48,7 +50,7 @@ func BenchmarkMemory(b *testing.B) {
 		r.phase("saving", func() int { return r.serveSaving(nil, period, func(served int) bool { return served < 2*period }) })
 		report()
 		r.upgrade("v3")
-		step := machine.Command{Kind: machine.Sweep, Records: uint32(*sweptPerCall * float64(*batchCalls))}
+		step := command.Command{Body: command.Sweep{Records: uint32(*sweptPerCall * float64(*batchCalls))}}
 		r.phase("rewrite", func() int {
 			return r.serveSaving(step.Append(nil), period, func(int) bool { return r.machine.Catalog().Migration != nil })
 		})

@@ -8,7 +8,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
 )
@@ -80,17 +80,22 @@ func (l *loader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 const voters = 3
 
 // upgradeCommands stage a module, have a majority vote for it, and activate it.
-func upgradeCommands(wasm []byte, replaces uint32) []machine.Command {
-	var commands []machine.Command
+func upgradeCommands(wasm []byte, replaces uint32) []command.Command {
+	return upgradeOnTerms(wasm, command.Activate{Replaces: replaces})
+}
+
+func upgradeOnTerms(wasm []byte, activate command.Activate) []command.Command {
+	var commands []command.Command
 	hash := protocol.HashOf(wasm)
 	for at := 0; at < len(wasm); at += protocol.ChunkSize {
 		chunk := wasm[at:min(at+protocol.ChunkSize, len(wasm))]
-		commands = append(commands, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(wasm)), Offset: uint32(at), Chunk: chunk})
+		commands = append(commands, command.Command{Body: command.Stage{Module: hash, Size: uint32(len(wasm)), Offset: uint32(at), Chunk: chunk}})
 	}
+	activate.Module = hash
 	return append(commands,
-		machine.Command{Kind: machine.Ready, Module: hash, Voter: 1},
-		machine.Command{Kind: machine.Ready, Module: hash, Voter: 3},
-		machine.Command{Kind: machine.Activate, Module: hash, Replaces: replaces, By: "a test"})
+		command.Command{Body: command.Ready{Module: hash, Voter: 1}},
+		command.Command{Body: command.Ready{Module: hash, Voter: 3}},
+		command.Command{By: "a test", Body: activate})
 }
 
 func check(t testing.TB, err error) {

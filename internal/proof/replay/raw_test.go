@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -36,7 +37,7 @@ func TestBadValuesInTheImportsOfLevel2FailAlikeInBothEngines(t *testing.T) {
 			value := anyOf[int64](r, 0, 1<<32, math.MinInt64, math.MaxInt32<<32) + int64(mostly(0))
 			args.Uses = append(args.Uses, use{r.Uint32N(10), mostly(0), mostly(1 + r.Uint32N(3)), mostly(0), value})
 		}
-		call := machine.Command{Kind: machine.Call, Method: "use", Args: must(machines[0].Catalog().Active().Description.Methods[0].Args.Marshal(nil, &args))(t)}
+		call := command.Command{Body: command.Call{Method: "use", Args: must(machines[0].Catalog().Active().Description.Methods[0].Args.Marshal(nil, &args))(t)}}
 		for _, m := range machines {
 			check(t, m.Apply(launch+i, [][]byte{call.Append(nil)}, func(_ int, r *machine.Receipt) { reasons[r.Reason]++ }))
 			m.Settle(m.Index())

@@ -12,6 +12,8 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
@@ -86,7 +88,7 @@ type recorder struct {
 
 // sent is a call whose receipt was kept.
 type sent struct {
-	machine.Command
+	command.Command
 	receipt machine.Receipt
 }
 
@@ -96,7 +98,7 @@ func record(t testing.TB, p plan) *history {
 	r.gateway = gateway{customers: &r.customers, layouts: map[uint64]int{}}
 	r.now = time.Date(2027, time.January, 4, 19, 59, 0, 0, time.UTC).UnixNano()
 	r.seen = map[string]int{}
-	r.genesis = machine.Genesis{Seed: p.seed, Voters: voters, Time: r.now, Module: module(t, "v1"), Limits: machine.Limits{DigestEvery: 1000}}
+	r.genesis = machine.Genesis{Seed: p.seed, Voters: voters, Time: r.now, Module: module(t, "v1"), Limits: settings.Limits{DigestEvery: 1000}}
 	r.machine = must(machine.New(r.genesis, machine.Options{Loader: compiler}))(t)
 	defer r.machine.Close()
 
@@ -124,7 +126,7 @@ func record(t testing.TB, p plan) *history {
 	return &r.history
 }
 
-func (r *recorder) apply(c machine.Command) machine.Receipt {
+func (r *recorder) apply(c command.Command) machine.Receipt {
 	s := step{time: r.now, command: c.Append(nil)}
 	check(r.t, r.machine.Apply(r.now, [][]byte{s.command}, func(_ int, receipt *machine.Receipt) {
 		s.receipt = *receipt
@@ -138,9 +140,9 @@ func (r *recorder) apply(c machine.Command) machine.Receipt {
 	return s.receipt
 }
 
-func (r *recorder) expect(c machine.Command, outcome machine.Outcome, reason string) {
+func (r *recorder) expect(c command.Command, outcome machine.Outcome, reason string) {
 	if got := r.apply(c); got.Outcome != outcome || got.Reason != reason {
-		r.t.Fatalf("a %v command got %+v, not %v %q", c.Kind, got, outcome, reason)
+		r.t.Fatalf("a %v command got %+v, not %v %q", c.Kind(), got, outcome, reason)
 	}
 }
 
@@ -154,7 +156,7 @@ func (r *recorder) trade() {
 		case n < 10:
 			r.resend()
 		case n < 11:
-			r.expect(machine.Command{Kind: machine.Call, Method: "topup", Args: []byte{0xff}}, machine.Refused, protocol.BadArguments)
+			r.expect(command.Command{Body: command.Call{Method: "topup", Args: []byte{0xff}}}, machine.Refused, protocol.BadArguments)
 		default:
 			r.call(r.customers.call())
 		}
@@ -166,21 +168,22 @@ func (r *recorder) call(calls ...model.Args) {
 	for _, args := range calls {
 		r.callOnce(args)
 		if r.made++; r.sweeping() && r.made%r.sweep.every == 0 {
-			r.expect(machine.Command{Kind: machine.Sweep, Records: r.sweep.records}, machine.OK, "")
+			r.expect(command.Command{Body: command.Sweep{Records: r.sweep.records}}, machine.OK, "")
 		}
 		if g := r.machine.Catalog().Migration; r.raise && g != nil && g.Left < g.Total && r.machine.Catalog().Level < release.Highest {
-			r.expect(machine.Command{Kind: machine.RaiseLevel, Level: release.Highest}, machine.OK, "")
+			r.expect(command.Command{Body: command.RaiseLevel{Level: release.Highest}}, machine.OK, "")
 			r.seen["a raise"]++
 		}
 	}
 }
 
 func (r *recorder) callOnce(args model.Args) (model.Answer, machine.Receipt) {
-	c := machine.Command{Kind: machine.Call, Method: args.Method()}
-	m := method(r.rules, c.Method)
+	call := command.Call{Method: args.Method()}
+	m := method(r.rules, call.Method)
 	if m != nil {
-		c.Args = must(m.Args.Marshal(nil, args))(r.t)
+		call.Args = must(m.Args.Marshal(nil, args))(r.t)
 	}
+	c := command.Command{Body: call}
 	if m != nil && !m.ReadOnly {
 		binary.BigEndian.PutUint64(c.ID[:], r.customers.Uint64())
 		life := oneOf(&r.customers, 0, time.Second, time.Minute, time.Minute, 24*time.Hour)
@@ -189,16 +192,16 @@ func (r *recorder) callOnce(args model.Args) (model.Answer, machine.Receipt) {
 	receipt := r.apply(c)
 	got := model.Answer{Outcome: receipt.Outcome.String(), Reason: receipt.Reason}
 	if receipt.Outcome == machine.OK || receipt.Outcome == machine.Declined {
-		got.Reply = model.NewReply(c.Method, r.ledger.Version())
+		got.Reply = model.NewReply(call.Method, r.ledger.Version())
 		check(r.t, m.Reply.Unmarshal(receipt.Reply, got.Reply))
 	}
 	if want := r.ledger.Apply(time.Unix(0, r.now), args); !got.Equal(want) {
-		r.t.Fatalf("index %d, under %v: %s %+v\nthe rules: %v\nthe model: %v", receipt.Index, r.ledger.Version(), c.Method, args, got, want)
+		r.t.Fatalf("index %d, under %v: %s %+v\nthe rules: %v\nthe model: %v", receipt.Index, r.ledger.Version(), call.Method, args, got, want)
 	}
 	if a, ok := got.Reply.(*model.AccountReply); ok {
 		r.notice(a)
 	}
-	if c.ID != (machine.ID{}) {
+	if c.ID != (command.ID{}) {
 		r.sent = append(r.sent, sent{c, receipt})
 	}
 	return got, receipt
@@ -231,7 +234,7 @@ func (r *recorder) resend() {
 	s := r.sent[len(r.sent)-1-r.customers.IntN(300)]
 	late := s.Deadline < r.now
 	if r.customers.IntN(5) == 0 && !late {
-		s.Method, s.Args = "refund", nil
+		s.Body = command.Call{Method: "refund"}
 		r.expect(s.Command, machine.Refused, protocol.IDReused)
 		return
 	}
@@ -246,7 +249,7 @@ func (r *recorder) resend() {
 func (r *recorder) upgrade(label string) {
 	version := must(model.ParseVersion(label))(r.t)
 	if program(r.t, label).Description().HasParts() && r.machine.Catalog().Level < release.Highest {
-		r.expect(machine.Command{Kind: machine.RaiseLevel, Level: release.Highest}, machine.OK, "")
+		r.expect(command.Command{Body: command.RaiseLevel{Level: release.Highest}}, machine.OK, "")
 	}
 	commands := upgradeCommands(module(r.t, label), r.machine.Catalog().Active().Number)
 	activate := commands[len(commands)-1]
@@ -269,7 +272,7 @@ func (r *recorder) finishSweep() {
 		if m := r.machine.Catalog().Migration; m.Stuck > 0 {
 			r.t.Fatalf("the conversion failed for %q", m.StuckKeys)
 		}
-		r.expect(machine.Command{Kind: machine.Sweep, Records: 100}, machine.OK, "")
+		r.expect(command.Command{Body: command.Sweep{Records: 100}}, machine.OK, "")
 	}
 }
 

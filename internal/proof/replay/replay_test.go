@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -184,7 +185,7 @@ func (r *replayer) rewind() {
 			astray = append(astray, s.command)
 		}
 	}
-	sweep := machine.Command{Kind: machine.Sweep, Records: 50}
+	sweep := command.Command{Body: command.Sweep{Records: 50}}
 	later := r.machine.Time() + r.Int64N(90e9)
 	check(r.t, r.machine.Apply(later, append(astray, sweep.Append(nil)), func(int, *machine.Receipt) {}))
 

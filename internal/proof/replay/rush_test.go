@@ -6,6 +6,8 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/release"
 )
@@ -16,8 +18,8 @@ type carrier struct {
 	t *testing.T
 }
 
-func (c carrier) apply(now int64, command machine.Command) {
-	check(c.t, c.Apply(now, [][]byte{command.Append(nil)}, func(_ int, r *machine.Receipt) {
+func (c carrier) apply(now int64, cmd command.Command) {
+	check(c.t, c.Apply(now, [][]byte{cmd.Append(nil)}, func(_ int, r *machine.Receipt) {
 		if r.Outcome > machine.Declined {
 			c.t.Fatalf("%+v", *r)
 		}
@@ -27,7 +29,7 @@ func (c carrier) apply(now int64, command machine.Command) {
 
 func (c carrier) call(now int64, args model.Args) {
 	m := method(c.Catalog().Active().Description, args.Method())
-	c.apply(now, machine.Command{Kind: machine.Call, By: "gateway", Method: m.Name, Args: must(m.Args.Marshal(nil, args))(c.t)})
+	c.apply(now, command.Command{By: "gateway", Body: command.Call{Method: m.Name, Args: must(m.Args.Marshal(nil, args))(c.t)}})
 }
 
 // rushes upgrades from v1 to v2 again and again, and counts the verdicts. For the length of each probation
@@ -49,19 +51,19 @@ func rushes(t *testing.T, f workload.File, calls int, empty float64) map[protoco
 		c.call(launch, elsewhere(op))
 	}
 	verdicts, calm := map[protocol.Verdict]int{}, 0
-	for command := range f.Commands() {
-		switch now, active := launch+int64(command.Due), c.Catalog().Active(); {
+	for cmd := range f.Commands() {
+		switch now, active := launch+int64(cmd.Due), c.Catalog().Active(); {
 		case active.Probation.Verdict == protocol.ProbationRunning:
-			c.call(now, elsewhere(command.Op))
+			c.call(now, elsewhere(cmd.Op))
 		case active.Probation.Verdict == protocol.ProbationPassed:
-			c.apply(now, machine.Command{Kind: machine.Rollback, Replaces: active.Number})
+			c.apply(now, command.Command{Body: command.Rollback{Replaces: active.Number}})
 		case calm < 5000:
 			calm++
-			c.call(now, usual.Args(command.Op))
+			c.call(now, usual.Args(cmd.Op))
 		default:
 			calm = 0
-			for _, step := range upgradeCommands(module(t, "v2"), active.Number) {
-				step.Probation, step.Rises = protocol.UsualTerms, machine.UsualRises(protocol.UsualTerms, "")
+			activate := command.Activate{Replaces: active.Number, Probation: protocol.UsualTerms, Rises: outcomes.UsualRises(protocol.UsualTerms, "")}
+			for _, step := range upgradeOnTerms(module(t, "v2"), activate) {
 				c.apply(now, step)
 			}
 		}

@@ -10,6 +10,8 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -52,27 +54,27 @@ func miscompiledRules(layout int, atStart ...byte) []byte {
 const feeRecords = 200
 
 // feeCall is a call whose flags ask for the fee.
-func feeCall(method string, n int) machine.Command {
-	return machine.Command{Kind: machine.Call, Method: method, Args: binary.AppendUvarint([]byte{8}, uint64(8*n+4))}
+func feeCall(method string, n int) command.Command {
+	return command.Command{Body: command.Call{Method: method, Args: binary.AppendUvarint([]byte{8}, uint64(8*n+4))}}
 }
 
 // sealedLog books every record, changes the layout, and converts 50 records.
-func sealedLog() (log []machine.Command) {
+func sealedLog() (log []command.Command) {
 	for n := range feeRecords {
 		log = append(log, feeCall("book", n))
 	}
 	next := miscompiledRules(2)
 	hash := protocol.HashOf(next)
 	return append(log,
-		machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(next)), Chunk: next},
-		machine.Command{Kind: machine.Ready, Module: hash, Voter: 1},
-		machine.Command{Kind: machine.Activate, Module: hash, Replaces: 1},
-		machine.Command{Kind: machine.Sweep, Records: 50},
+		command.Command{Body: command.Stage{Module: hash, Size: uint32(len(next)), Chunk: next}},
+		command.Command{Body: command.Ready{Module: hash, Voter: 1}},
+		command.Command{Body: command.Activate{Module: hash, Replaces: 1}},
+		command.Command{Body: command.Sweep{Records: 50}},
 		feeCall("book", feeRecords))
 }
 
 // feesPaid applies one batch, and counts its replies that hold a fee.
-func feesPaid(t *testing.T, m *machine.Machine, commands ...machine.Command) (paid int) {
+func feesPaid(t *testing.T, m *machine.Machine, commands ...command.Command) (paid int) {
 	t.Helper()
 	var batch [][]byte
 	for _, c := range commands {
@@ -80,7 +82,7 @@ func feesPaid(t *testing.T, m *machine.Machine, commands ...machine.Command) (pa
 	}
 	check(t, m.Apply(0, batch, func(i int, r *machine.Receipt) {
 		if r.Outcome != machine.OK {
-			t.Errorf("%v: %+v", commands[i].Kind, r)
+			t.Errorf("%v: %+v", commands[i].Kind(), r)
 		}
 		if bytes.Equal(r.Reply, []byte{8, 100}) {
 			paid++
@@ -92,8 +94,8 @@ func feesPaid(t *testing.T, m *machine.Machine, commands ...machine.Command) (pa
 // A wrong result that level 3 has sealed must replay as it ran, and every result from the raise on must be right.
 func TestAMiscompiledResultReplaysAndEndsAtTheRaise(t *testing.T) {
 	const sealedByRelease120 = "bc5589fdd20c0a0dcc0cc3ac0fa474c0"
-	raise := machine.Command{Kind: machine.RaiseLevel, Level: 4}
-	afterwards := []machine.Command{raise, {Kind: machine.Sweep, Records: 100}}
+	raise := command.Command{Body: command.RaiseLevel{Level: 4}}
+	afterwards := []command.Command{raise, {Body: command.Sweep{Records: 100}}}
 	for n := range feeRecords {
 		afterwards = append(afterwards, feeCall("show", n))
 	}
@@ -141,11 +143,11 @@ func TestRulesThatStartOnlyWhenMiscompiledStillOpen(t *testing.T) {
 	options := machine.Options{Loader: &loader{options: sandbox.Options{Screened: true}}}
 	m := must(machine.New(machine.Genesis{Seed: 1, Voters: 1, Level: 3, Module: module}, options))(t)
 	defer m.Close()
-	if feesPaid(t, m, feeCall("book", 0), machine.Command{Kind: machine.RaiseLevel, Level: 4}, feeCall("book", 1)) != 0 {
+	if feesPaid(t, m, feeCall("book", 0), command.Command{Body: command.RaiseLevel{Level: 4}}, feeCall("book", 1)) != 0 {
 		t.Error("they ran as other code than they started as")
 	}
-	check(t, machine.Vet(options.Loader, 3, protocol.HashOf(module), module))
-	if err := machine.Vet(options.Loader, 4, protocol.HashOf(module), module); !strings.Contains(fmt.Sprint(err), "did not finish starting") {
+	check(t, lifecycle.Vet(options.Loader, 3, protocol.HashOf(module), module))
+	if err := lifecycle.Vet(options.Loader, 4, protocol.HashOf(module), module); !strings.Contains(fmt.Sprint(err), "did not finish starting") {
 		t.Errorf("offered at level 4, they get %v", err)
 	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -18,7 +20,7 @@ func composeStorm(t *testing.T, seed uint64, levels int) *composer {
 	c := &composer{Rand: rand.New(rand.NewPCG(seed, 38)), t: t, now: launch, receipts: sha256.New()}
 	c.met, c.genesis = map[string]int{}, machine.Genesis{
 		Seed: seed % 5, Voters: voters, Level: 1 + c.IntN(levels), Time: launch, Module: counterRules(1, 0, false),
-		Limits: machine.Limits{DigestEvery: anyOf[int64](c.Rand, 1, 1, 7), StateBytes: 1 << 30, ReceiptBytes: 1 << 30, LongReceiptBytes: 1 << 29},
+		Limits: settings.Limits{DigestEvery: anyOf[int64](c.Rand, 1, 1, 7), StateBytes: 1 << 30, ReceiptBytes: 1 << 30, LongReceiptBytes: 1 << 29},
 	}
 	c.m = must(machine.New(c.genesis, machine.Options{Loader: compiler, RecallBytes: medleyRecall}))(t)
 	defer c.m.Close()
@@ -38,12 +40,12 @@ func composeStorm(t *testing.T, seed uint64, levels int) *composer {
 }
 
 // meddle does something that an operator might, whether or not it is allowed now.
-func (c *composer) meddle(quotas machine.Quotas, levels int) {
+func (c *composer) meddle(quotas settings.Quotas, levels int) {
 	catalog := c.m.Catalog()
 	switch c.IntN(8) {
 	case 0, 1, 2:
 		layout := min(int(catalog.Active().Description.Layout)+c.IntN(2), 6)
-		c.activate(counterRules(layout, c.IntN(2), c.IntN(3) > 0), machine.Command{
+		c.activate(counterRules(layout, c.IntN(2), c.IntN(3) > 0), command.Activate{
 			Probation: protocol.Terms{Window: anyOf[uint32](c.Rand, 5, 40, 200), Allowed: c.Uint32N(3)},
 			Repair:    catalog.Migration != nil && c.IntN(2) == 0,
 			At:        anyOf(c.Rand, 0, 0, c.now+1, c.now+int64(time.Second)),
@@ -51,13 +53,13 @@ func (c *composer) meddle(quotas machine.Quotas, levels int) {
 	case 3, 4:
 		i := c.IntN(3)
 		*[]*int64{&quotas.Records, &quotas.Receipts, &quotas.LongReceipts}[i] = max(c.m.Usage().Quotas(&catalog.Limits)[i].Used+c.Int64N(600)-200, 1)
-		c.operate(machine.Command{Kind: machine.SetQuotas, Quotas: quotas})
+		c.operate(command.Command{Body: command.SetQuotas{Quotas: quotas}})
 	case 5:
-		c.apply((&machine.Command{Kind: machine.Sweep, Records: c.Uint32N(60)}).Append(nil))
+		c.apply(command.Encode(command.Sweep{Records: c.Uint32N(60)}))
 	default:
-		c.operate(anyOf(c.Rand, []machine.Command{
-			{Kind: machine.Rollback, Replaces: catalog.Active().Number}, {Kind: machine.Resume}, {Kind: machine.Cancel},
-			{Kind: machine.Revoke, Name: "eve"}, {Kind: machine.RaiseLevel, Level: uint32(min(catalog.Level+1, levels))},
+		c.operate(anyOf(c.Rand, []command.Command{
+			{Body: command.Rollback{Replaces: catalog.Active().Number}}, {Body: command.Resume{}}, {Body: command.Cancel{}},
+			{Body: command.Revoke{Name: "eve"}}, {Body: command.RaiseLevel{Level: uint32(min(catalog.Level+1, levels))}},
 		}...))
 	}
 }
@@ -69,19 +71,19 @@ func (c *composer) stormyCall(keys int) []byte {
 		}
 		return medleyKey(c.IntN(keys))
 	}
-	call := machine.Command{
-		Kind: machine.Call, By: anyOf(c.Rand, "ann", "ann", "bob", "eve"), Args: counterArgs(key(), key(), c.IntN(20)),
-		Method:   anyOf(c.Rand, "add", "add", "add", "move", "move", "chase", "remove", "show"),
-		Deadline: c.now + int64(anyOf(c.Rand, 0, 0, time.Second, 10*time.Minute)),
+	by, body := anyOf(c.Rand, "ann", "ann", "bob", "eve"), command.Call{
+		Args:   counterArgs(key(), key(), c.IntN(20)),
+		Method: anyOf(c.Rand, "add", "add", "add", "move", "move", "chase", "remove", "show"),
 	}
+	call := command.Command{By: by, Deadline: c.now + int64(anyOf(c.Rand, 0, 0, time.Second, 10*time.Minute)), Body: body}
 	binary.LittleEndian.PutUint32(call.ID[:], c.Uint32N(anyOf[uint32](c.Rand, 1, 50, 1<<30, 1<<30)))
 	switch n := c.IntN(40); {
 	case n < 1:
-		call.Method = "crash"
+		call.Body = command.Call{Method: "crash", Args: body.Args}
 	case n < 3:
-		call.Kind = machine.Ping
+		call.Body = command.Ping{}
 	case n < 6:
-		call.ID = machine.ID{byte(1 + c.IntN(8))} // which single calls use too
+		call.ID = command.ID{byte(1 + c.IntN(8))} // which single calls use too
 		call.Sequence = max(c.m.RanInSequence(&call)+anyOf[uint64](c.Rand, 0, 1, 1, 1, 2), 1)
 	case n < 10 && len(c.sent) > 0:
 		call = c.sent[max(len(c.sent)-1-c.IntN(200), 0)]

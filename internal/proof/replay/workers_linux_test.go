@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/proof/drill/workload"
 )
 
@@ -97,7 +98,7 @@ func (r *rig) batches(file *workload.File, size int, sweep bool) (batches [][][]
 			continue
 		}
 		if sweep && len(batches)%2 == 0 {
-			r.add(&machine.Command{Kind: machine.Sweep, Records: uint32(2 * size)})
+			r.add(&command.Command{Body: command.Sweep{Records: uint32(2 * size)}})
 			r.batch = slices.Insert(r.batch[:size], size/3, r.batch[size])
 		}
 		batches, r.batch, r.text = append(batches, r.batch), nil, nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica"
 )
 
@@ -26,7 +27,7 @@ func TestAttestationsGoAtOnceOnlyToThoseWhoWait(t *testing.T) {
 		for range commands {
 			sentAt := w.now
 			door.boot.on(0, func() {
-				door.boot.replica.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(r machine.Receipt, err error) {
+				door.boot.replica.Submit(command.Encode(command.Ping{}), func(r machine.Receipt, err error) {
 					if longest, last = max(longest, w.now-sentAt), r.Index; err != nil {
 						t.Error(err)
 					}
@@ -60,7 +61,7 @@ func TestBystandersNeedNoSealOrReportToRelease(t *testing.T) {
 		var last uint64
 		for range 50 {
 			door.boot.on(0, func() {
-				door.boot.replica.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(r machine.Receipt, _ error) { last = max(last, r.Index) })
+				door.boot.replica.Submit(command.Encode(command.Ping{}), func(r machine.Receipt, _ error) { last = max(last, r.Index) })
 			})
 			w.runFor(3 * time.Millisecond)
 		}

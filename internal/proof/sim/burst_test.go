@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // Simulated replicas never lack processor time, so any extra wait comes from a queue or a limit between them.
 func TestOrderingTakesATenfoldBurstAtOnce(t *testing.T) {
 	t.Parallel()
 	atRest(t, 0, func(w *world) {
-		ping := (&machine.Command{Kind: machine.Ping}).Append(nil)
+		ping := command.Encode(command.Ping{})
 		unanswered := 0
 		offer := func(perMillisecond, milliseconds int, longest *time.Duration) {
 			for range milliseconds {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // record keeps a request's first answer. Later ones to the same id must be the same.
@@ -20,10 +21,10 @@ func (w *world) record(r *request, got machine.Receipt) {
 		if w.chance(w.ambush / 30) { // an answer is the thing most worth forgetting
 			w.after(0, w.losePower)
 		}
-	case r.ID == (machine.ID{}):
+	case r.ID == (command.ID{}):
 	case got.Index != first.Index || got.Version != first.Version || got.Time != first.Time ||
 		got.Outcome != first.Outcome || !bytes.Equal(got.Reply, first.Reply):
-		w.fail("lost", "%s %v was answered with %+v, and now with %+v", r.Method, r.args, *first, got)
+		w.fail("lost", "%s %v was answered with %+v, and now with %+v", r.call().Method, r.args, *first, got)
 	}
 }
 
@@ -32,7 +33,7 @@ func (w *world) record(r *request, got machine.Receipt) {
 func (w *world) audit() {
 	w.settle("after the storm")
 	for _, r := range w.requests {
-		if r.ID != (machine.ID{}) {
+		if r.ID != (command.ID{}) {
 			w.persist(r, func() {})
 		}
 	}
@@ -94,7 +95,7 @@ func (w *world) checkAnswers() {
 			w.fail("wrong version", "index %d ran under version %d, and belongs to %d", r.receipt.Index, r.receipt.Version, version)
 		}
 		outcome, want, a := machine.OK, reply{}, r.args
-		switch r.Method {
+		switch r.call().Method {
 		case "open":
 			for account := range accounts {
 				balances[strconv.Itoa(account)] = 1000
@@ -112,7 +113,7 @@ func (w *world) checkAnswers() {
 		}
 		if got := w.replyOf(r); got != want || r.receipt.Outcome != outcome {
 			w.fail("wrong answer", "%v %s %v at index %d was %v (%s) %v, and should be %v %v",
-				r.Kind, r.Method, a, r.receipt.Index, r.receipt.Outcome, r.receipt.Reason, got, outcome, want)
+				r.Kind(), r.call().Method, a, r.receipt.Index, r.receipt.Outcome, r.receipt.Reason, got, outcome, want)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica"
 )
 
@@ -22,11 +23,17 @@ type reply struct{ Balance int64 }
 
 // request is one command, however often it is sent.
 type request struct {
-	machine.Command
+	command.Command
 	args       args
 	sentAt     time.Duration
 	answeredAt time.Duration
 	receipt    *machine.Receipt
+}
+
+// call is zero if the command is none.
+func (r *request) call() command.Call {
+	call, _ := r.Body.(command.Call)
+	return call
 }
 
 type gamble struct {
@@ -95,7 +102,7 @@ func (w *world) gamble() {
 
 // steerSweep pauses or resumes the sweep, which must change no answer.
 func (w *world) steerSweep() {
-	if w.steer(pick(w, machine.Pause, machine.Pause, machine.Resume)); !w.steered {
+	if w.steer(pick[command.Body](w, command.Pause{}, command.Pause{}, command.Resume{})); !w.steered {
 		w.steered = true
 		w.keepResuming()
 	}
@@ -107,16 +114,16 @@ func (w *world) keepResuming() {
 		if b := w.unremoved(w.anyDoor).boot; b != nil {
 			if c := b.replica.Catalog(); c != nil && c.Migration != nil && c.Migration.Paused {
 				w.note("sweep resumed")
-				w.steer(machine.Resume)
+				w.steer(command.Resume{})
 			}
 		}
 		w.keepResuming()
 	})
 }
 
-func (w *world) steer(kind machine.Kind) {
+func (w *world) steer(body command.Body) {
 	if b := w.unremoved(w.anyHost).boot; b != nil {
-		b.on(0, func() { b.replica.Submit((&machine.Command{Kind: kind}).Append(nil), func(machine.Receipt, error) {}) })
+		b.on(0, func() { b.replica.Submit(command.Encode(body), func(machine.Receipt, error) {}) })
 	}
 }
 
@@ -136,7 +143,7 @@ func (w *world) newCall(method string, a args) *request {
 	if err != nil {
 		panic(err)
 	}
-	return &request{Command: machine.Command{Kind: machine.Call, Method: method, Args: wire}, args: a}
+	return &request{Command: command.Command{Body: command.Call{Method: method, Args: wire}}, args: a}
 }
 
 // keepUpgrading activates a version and then each later one, at random times.
@@ -155,10 +162,10 @@ func (w *world) upgrade(version int, then func()) {
 	code := module(version)
 	hash := protocol.HashOf(code)
 	left := (len(code) + protocol.ChunkSize - 1) / protocol.ChunkSize
-	activate := &request{Command: machine.Command{Kind: machine.Activate, Module: hash, Replaces: uint32(version - 1)}}
+	activate := &request{Command: command.Command{Body: command.Activate{Module: hash, Replaces: uint32(version - 1)}}}
 	for offset := 0; offset < len(code); offset += protocol.ChunkSize {
 		chunk := code[offset:min(len(code), offset+protocol.ChunkSize)]
-		stage := machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}
+		stage := command.Command{Body: command.Stage{Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}}
 		w.issue(&request{Command: stage}, false, func() {
 			if left--; left > 0 {
 				return
@@ -204,7 +211,7 @@ func (w *world) persist(r *request, then func()) {
 			}
 		}
 		w.after(patience, retry)
-		b := w.doorFor(r.Kind).boot
+		b := w.doorFor(r.Kind()).boot
 		if b == nil {
 			w.after(10*time.Millisecond, retry)
 			return

@@ -11,6 +11,8 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/loop"
@@ -29,14 +31,14 @@ func (c club) upgradeTo(code []byte, terms protocol.Terms) {
 	c.runFor(100 * time.Millisecond)
 	c.await("all are ready", time.Minute, func() bool {
 		staged := c.leader().boot.replica.Catalog().Find(hash)
-		return staged != nil && !slices.ContainsFunc(staged.Votes, func(v machine.Vote) bool { return !v.Ready })
+		return staged != nil && !slices.ContainsFunc(staged.Votes, func(v lifecycle.Vote) bool { return !v.Ready })
 	})
-	c.do(machine.Command{Kind: machine.Activate, Module: hash, Replaces: c.version(), Probation: terms})
+	c.do(command.Command{Body: command.Activate{Module: hash, Replaces: c.version(), Probation: terms}})
 }
 
-func (c club) version() uint32 { return c.do(machine.Command{Kind: machine.Ping}).Version }
+func (c club) version() uint32 { return c.do(command.Command{Body: command.Ping{}}).Version }
 
-func (c club) rollBack() { c.do(machine.Command{Kind: machine.Rollback, Replaces: c.version()}) }
+func (c club) rollBack() { c.do(command.Command{Body: command.Rollback{Replaces: c.version()}}) }
 
 func (c club) restart(h *host) {
 	c.t.Helper()
@@ -138,7 +140,7 @@ func TestTwelveVersionsThatFailInARowWaitForNoCompiler(t *testing.T) {
 func failInARow(t *testing.T, versions int) {
 	const blind = bare // whose place it takes
 	program := must(sandbox.Load(must(build.Module(t.Context(), duesFolder+"blind")), sandbox.Options{}))
-	look := machine.Command{Kind: machine.Call, Method: "look", Args: must(program.Description().Find("look").Args.FromJSON(nil, []byte(`{"member": "1"}`)))}
+	look := command.Command{Body: command.Call{Method: "look", Args: must(program.Description().Find("look").Args.FromJSON(nil, []byte(`{"member": "1"}`)))}}
 	inClub(t, func(c club) {
 		c.rules.programs[blind] = program
 		c.forbidWaits()
@@ -174,7 +176,7 @@ func TestAnUpgradeDoesNotCountOnWhatVotersCompiledBeforeTheyRestarted(t *testing
 func TestARestartedVoterCompilesAScheduledModuleBeforeItServes(t *testing.T) {
 	inClub(t, func(c club) {
 		c.forbidWaits()
-		c.activate(dear, machine.Command{At: epoch.Add(c.now + time.Hour).UnixNano()})
+		c.activate(dear, command.Activate{At: epoch.Add(c.now + time.Hour).UnixNano()})
 		c.stage(tariff(1))
 		c.runFor(30 * time.Second)
 		h := c.machines[c.lastLeader%3+1]
@@ -192,7 +194,7 @@ func TestVotersGoOnByThemselvesAfterAShortageOfMemory(t *testing.T) {
 			return slices.ContainsFunc(h.boot.replica.Status().Alarms, func(a string) bool { return strings.Contains(a, "refuses it memory") })
 		}
 		c.join(joining{First: 1, Last: 10, In: 60_000})
-		c.activate(rewritten, machine.Command{})
+		c.activate(rewritten, command.Activate{})
 		limit(true)
 		call := &request{Command: joining{First: 11, Last: 11, In: 60_000}.call()}
 		c.issue(call, true, func() {})
@@ -214,14 +216,14 @@ func TestVotersGoOnByThemselvesAfterAShortageOfMemory(t *testing.T) {
 
 		limit(true)
 		hash := c.stage([]byte{rewritten, 1})
-		votes := func(holds func(machine.Vote) bool) func() bool {
+		votes := func(holds func(lifecycle.Vote) bool) func() bool {
 			return func() bool {
 				staged := c.machines[1].boot.replica.Catalog().Find(hash)
-				return staged != nil && !slices.ContainsFunc(staged.Votes, func(v machine.Vote) bool { return !holds(v) })
+				return staged != nil && !slices.ContainsFunc(staged.Votes, func(v lifecycle.Vote) bool { return !holds(v) })
 			}
 		}
-		c.await("they say that they cannot run a module", time.Second, votes(func(v machine.Vote) bool { return v.Incapable }))
+		c.await("they say that they cannot run a module", time.Second, votes(func(v lifecycle.Vote) bool { return v.Incapable }))
 		limit(false)
-		c.await("they take that back", 5*time.Second, votes(func(v machine.Vote) bool { return v.Ready }))
+		c.await("they take that back", 5*time.Second, votes(func(v lifecycle.Vote) bool { return v.Ready }))
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 func init() {
@@ -18,7 +18,7 @@ func pingsOfBoots(first, count uint64, children bool) (parcels []byte) {
 	for boot := first; boot < first+count; boot++ {
 		var stamp []byte
 		if children {
-			stamp = machine.AppendStamp(nil, fmt.Sprint("child ", boot))
+			stamp = command.AppendStamp(nil, fmt.Sprint("child ", boot))
 		}
 		parcels = append(parcels, parcelOf(2+2*boot, 1, append(stamp, ping...))...)
 	}

@@ -6,7 +6,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // On probation, any call may bring back the previous rules. A replica that has yet to compile them would then stand still.
@@ -18,10 +18,10 @@ func TestARestartedReplicaCompilesTheFallbackBeforeItServes(t *testing.T) {
 		hash := protocol.HashOf(code)
 		for offset := 0; offset < len(code); offset += protocol.ChunkSize {
 			chunk := code[offset:min(len(code), offset+protocol.ChunkSize)]
-			w.issue(&request{Command: machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}}, false, func() {})
+			w.issue(&request{Command: command.Command{Body: command.Stage{Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}}}, false, func() {})
 		}
 		w.runFor(time.Second)
-		activate := &request{Command: machine.Command{Kind: machine.Activate, Module: hash, Replaces: 1, Probation: protocol.Terms{Window: 1000, Allowed: 10}}}
+		activate := &request{Command: command.Command{Body: command.Activate{Module: hash, Replaces: 1, Probation: protocol.Terms{Window: 1000, Allowed: 10}}}}
 		w.issue(activate, true, func() { w.activations = append(w.activations, activate.receipt.Index) })
 		w.runFor(30 * time.Second) // for a snapshot, from which it will start
 		h := w.machines[w.lastLeader%7+1]

@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/recent"
 )
 
@@ -60,8 +61,8 @@ func (w *world) checkFeeds() {
 	})
 	for _, r := range w.requests {
 		told, got := "", r.receipt
-		if r.Kind == machine.Call && r.Method != "balance" && got.Outcome <= machine.Failed {
-			told = describeWrite(r.Method, r.Args, got.Version, got.Time, got.Outcome.String(), got.Reply)
+		if r.Kind() == command.KindCall && r.call().Method != "balance" && got.Outcome <= machine.Failed {
+			told = describeWrite(r.call().Method, r.call().Args, got.Version, got.Time, got.Outcome.String(), got.Reply)
 		}
 		w.noteWrite(w.indexIn(history, got.Index), told, "a client's answer")
 	}

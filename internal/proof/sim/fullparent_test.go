@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // An observer that takes no more of the log has nothing for its children, however few batches it has missed.
@@ -24,10 +25,10 @@ func TestObserversLeaveAParentWithAHungDisk(t *testing.T) {
 			t.Fatalf("the child is fed by %v", path)
 		}
 		parent.mayHalt, parent.diskStalledUntil = true, year
-		random, command := rand.NewChaCha8([32]byte{}), machine.Command{Kind: machine.Call, Method: "nothing", Args: make([]byte, 64<<10)}
+		random, cmd := rand.NewChaCha8([32]byte{}), command.Call{Method: "nothing", Args: make([]byte, 64<<10)}
 		for range 1100 {
-			random.Read(command.Args)
-			leader.boot.replica.Submit(command.Append(nil), func(machine.Receipt, error) {})
+			random.Read(cmd.Args)
+			leader.boot.replica.Submit(command.Encode(cmd), func(machine.Receipt, error) {})
 			w.runFor(10 * time.Millisecond)
 		}
 		w.runFor(3 * time.Second)

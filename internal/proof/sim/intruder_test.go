@@ -10,13 +10,14 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/tree"
 )
 
 // These tests send what only someone with an observer's key would.
 
-var ping = []byte{byte(machine.Ping)}
+var ping = []byte{byte(command.KindPing)}
 
 func parcelOf(boot, number uint64, command []byte) []byte {
 	sized := append(binary.AppendUvarint(nil, uint64(len(command))), command...)
@@ -44,17 +45,20 @@ func TestAnObserverHasOnlyACallersRights(t *testing.T) {
 	t.Parallel()
 	hash := protocol.HashOf(module(2))
 	commands := map[string][]byte{
-		"an empty command": {}, "an unknown kind": {99}, "half a call": {byte(machine.Call), 9},
-		"a huge call": (&machine.Command{Kind: machine.Call, Args: make([]byte, 3<<20)}).Append(nil),
+		"an empty command": {}, "an unknown kind": {99}, "half a call": {byte(command.KindCall), 9},
+		"a huge call": command.Encode(command.Call{Args: make([]byte, 3<<20)}),
 	}
-	for kind := machine.Stage; kind <= machine.Resume; kind++ {
-		commands[kind.String()] = (&machine.Command{Kind: kind, Module: hash, Size: 1, Voter: 1, Replaces: 1}).Append(nil)
+	for _, body := range []command.Body{
+		command.Stage{Module: hash, Size: 1}, command.Ready{Module: hash, Voter: 1}, command.Activate{Module: hash, Replaces: 1}, command.Sweep{},
+		command.Rollback{Replaces: 1}, command.Cancel{}, command.Pause{}, command.Resume{},
+	} {
+		commands[body.Kind().String()] = command.Encode(body)
 	}
 	inFairWeather(t, 1, func(w *world) {
 		o := w.observers[0]
-		for name, command := range commands {
+		for name, cmd := range commands {
 			answered := false
-			o.boot.replica.Submit(command, func(_ machine.Receipt, err error) { answered = err == nil })
+			o.boot.replica.Submit(cmd, func(_ machine.Receipt, err error) { answered = err == nil })
 			if w.runFor(time.Second); answered { // by when it has been sent again
 				t.Errorf("%s reached the log", name)
 			}
@@ -74,14 +78,14 @@ func TestNothingRunsThroughARevokedObserver(t *testing.T) {
 			at := slices.IndexFunc(w.observers, func(o *host) bool { return len(o.boot.replica.Status().FedBy) == 2 })
 			child := w.observers[at]
 			line := []*host{child, w.byName[child.boot.replica.Status().FedBy[1]]}
-			send := func(h *host, c machine.Command) (receipt machine.Receipt) {
+			send := func(h *host, c command.Command) (receipt machine.Receipt) {
 				h.boot.replica.Submit(c.Append(nil), func(r machine.Receipt, _ error) { receipt = r })
 				w.runUntil(5*time.Second, func() bool { return receipt.Index != 0 })
 				return receipt
 			}
-			send(w.machines[1], machine.Command{Kind: machine.Revoke, By: "operator", Name: line[revoked].who.Name})
+			send(w.machines[1], command.Command{By: "operator", Body: command.Revoke{Name: line[revoked].who.Name}})
 			for i, o := range line {
-				r := send(o, machine.Command{Kind: machine.Ping, By: "shop"})
+				r := send(o, command.Command{By: "shop", Body: command.Ping{}})
 				if refused := r.Reason == protocol.RelayRevoked && r.Retryable; r.Index == 0 || refused != (i <= revoked) {
 					t.Errorf("with %s revoked, %s got %+v", line[revoked].who.Name, o.who.Name, r)
 				}
@@ -128,7 +132,7 @@ func TestInquiriesDoNotHoldUpAVoter(t *testing.T) {
 func FuzzIntruder(f *testing.F) {
 	subscription := &tree.Subscription{From: cluster.Replica{Name: "intruder", Site: "A"}, Last: 1, Rewind: true, Room: 1}
 	f.Add([]byte{}, (&tree.Up{Leave: true, Aside: []byte(`{"inquiry": {"First": 1, "Last": 9, "Disputed": true}}`)}).Marshal())
-	call := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Deadline: epoch.Add(time.Minute).UnixNano(), Method: "open", Args: []byte{24, 2}}
+	call := command.Command{ID: command.ID{1}, Deadline: epoch.Add(time.Minute).UnixNano(), Body: command.Call{Method: "open", Args: []byte{24, 2}}}
 	f.Add(append(parcelOf(2, 1, ping), parcelOf(2, 2, call.Append(nil))...), (&tree.Up{Subscription: subscription}).Marshal())
 	built := rules(f)
 	f.Fuzz(func(t *testing.T, parcels, message []byte) {

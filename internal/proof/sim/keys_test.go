@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // These verbs send a payment under a caller's own key, as a front door does. The audit sends it once more.
@@ -32,7 +32,7 @@ func init() {
 func (s *story) forgetOldKeys() {
 	for _, r := range s.requests {
 		if s.now-r.sentAt > 4*time.Minute {
-			r.ID = machine.ID{}
+			r.ID = command.ID{}
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // needs returns the memory that the state takes.
@@ -32,7 +32,9 @@ func TestASweepWaitsForMemory(t *testing.T) {
 		memory := c.needs() * 100 / 94
 		c.moveTo(memory)
 		gift := c.gift()
-		gift.Args = must(c.rules.programs[cheap].Description().Jobs[0].Args.FromJSON(nil, []byte(`{"amount": 1000000000}`)))
+		job := gift.Body.(command.Job)
+		job.Args = must(c.rules.programs[cheap].Description().Jobs[0].Args.FromJSON(nil, []byte(`{"amount": 1000000000}`)))
+		gift.Body = job
 		c.do(gift)
 		if c.runFor(10 * time.Second); c.status().Job.State != status.JobPaused {
 			t.Errorf("the job is %+v", c.status().Job)
@@ -52,12 +54,12 @@ func TestTimersStayWithinMemoryAndMayMakeRoom(t *testing.T) {
 	for name, grow := range map[string]int{"they lengthen their records": 200, "they delete them": -1} {
 		t.Run(name, func(t *testing.T) {
 			inClub(t, func(c club) {
-				c.do(machine.Command{Kind: machine.PauseTimers})
+				c.do(command.Command{Body: command.PauseTimers{}})
 				c.join(joining{First: 1, Last: 5000, In: 1, Grow: grow})
 				c.untilSnapshot(time.Minute)
 				memory := c.needs() * 100 / 94
 				c.moveTo(memory)
-				c.do(machine.Command{Kind: machine.ResumeTimers})
+				c.do(command.Command{Body: command.ResumeTimers{}})
 				if c.runFor(30 * time.Second); c.needs() > memory || grow < 0 && c.status().Bytes > 0 {
 					t.Errorf("the state needs %d bytes of %d, and its records have %d", c.needs(), memory, c.status().Bytes)
 				}
@@ -93,7 +95,7 @@ func TestADiskThatOthersHaveCrowdedStillTakesAModule(t *testing.T) {
 func TestTheGuardsCountAProbationsShadow(t *testing.T) {
 	inClubFrom(t, 1, 5, func(c club) {
 		c.mountVolumes()[c.leader()] = volume{total: 1 << 40}
-		c.activate(dear, machine.Command{Probation: protocol.UsualTerms})
+		c.activate(dear, command.Activate{Probation: protocol.UsualTerms})
 		beside := func() int64 {
 			r := c.leader().boot.replica
 			records, _, _ := status.Each(c.status().Quotas)

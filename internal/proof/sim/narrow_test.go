@@ -45,9 +45,11 @@ func TestALeaderOnANarrowLinkSaysSoAndHandsOverForGood(t *testing.T) {
 			door := w.machines[leader.voter%7+1]
 			w.every(10*time.Millisecond, func() {
 				call := w.newCall("balance", args{From: "1"})
+				body := call.call()
 				for range 2000 { // which make it malformed, and so cheap to run
-					call.Args = append(call.Args, byte(w.upTo(256)))
+					body.Args = append(body.Args, byte(w.upTo(256)))
 				}
+				call.Body = body
 				door.boot.replica.Submit(call.Append(nil), func(machine.Receipt, error) {})
 			})
 			w.narrowLink(leader.voter, share)

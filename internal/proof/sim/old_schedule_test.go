@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 )
@@ -16,8 +17,8 @@ func TestALayoutThatLevel2ScheduledBehindAMigrationComesOnTime(t *testing.T) {
 		return
 	}
 	open := (&world{rules: rules(t)}).newCall("open", args{Amount: accounts}).Command
-	stored := slices.Concat([]machine.Command{open}, storedUpgrade(3, machine.Command{Replaces: 1}),
-		[]machine.Command{{Kind: machine.Pause}}, storedUpgrade(5, machine.Command{Replaces: 2, At: 2}))
+	stored := slices.Concat([]command.Command{open}, storedUpgrade(3, command.Activate{Replaces: 1}),
+		[]command.Command{{Body: command.Pause{}}}, storedUpgrade(5, command.Activate{Replaces: 2, At: 2}))
 	startOutdated(t, release.ChangingVoters, 0, func(w *world) {
 		w.runFor(10 * time.Second)
 		var version uint32

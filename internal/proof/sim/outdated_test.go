@@ -13,13 +13,14 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/members"
 )
 
 // startOutdated starts five voters on disks of a level that is no longer served.
-func startOutdated(t *testing.T, level int, seed uint64, script func(*world), stored ...machine.Command) {
+func startOutdated(t *testing.T, level int, seed uint64, script func(*world), stored ...command.Command) {
 	old := rules(t).atLevel(level)
 	old.stored = stored
 	w := newWorld(old, rand.New(rand.NewPCG(seed, 0)), 5, tracer())
@@ -41,7 +42,7 @@ func mustRefuseWhileOutdated(w *world) {
 			return
 		}
 		var refusal *replica.Unserved
-		call := machine.Command{Kind: machine.Call, Method: "balance"}
+		call := command.Command{Body: command.Call{Method: "balance"}}
 		r.Submit(call.Append(nil), func(_ machine.Receipt, err error) { refusal, _ = err.(*replica.Unserved) })
 		if s := r.Status(); refusal == nil || refusal.Unknown || s.State == status.Serving {
 			w.fail("level", "%s is at level %d, is %s, and gave a call %v", s.Name, s.Level, s.State, refusal)
@@ -141,36 +142,36 @@ func TestAnotherVotersDiskHoldsUpTheRaise(t *testing.T) {
 }
 
 // storedUpgrade stages a version, has five voters accept it, and activates it.
-func storedUpgrade(version int, activate machine.Command) (commands []machine.Command) {
+func storedUpgrade(version int, activate command.Activate) (commands []command.Command) {
 	code := module(version)
 	hash := protocol.HashOf(code)
 	for offset := 0; offset < len(code); offset += protocol.ChunkSize {
 		chunk := code[offset:min(len(code), offset+protocol.ChunkSize)]
-		commands = append(commands, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk})
+		commands = append(commands, command.Command{Body: command.Stage{Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}})
 	}
 	for voter := range uint8(5) {
-		commands = append(commands, machine.Command{Kind: machine.Ready, Module: hash, Voter: voter + 1})
+		commands = append(commands, command.Command{Body: command.Ready{Module: hash, Voter: voter + 1}})
 	}
-	activate.Kind, activate.Module = machine.Activate, hash
-	return append(commands, activate)
+	activate.Module = hash
+	return append(commands, command.Command{Body: activate})
 }
 
 // Each schedule fell due while a cluster of level 2 stood still in a paused migration. It is judged at that level, before any call.
 func TestAScheduleThatFellDueIsJudgedBeforeAnOutdatedClusterServes(t *testing.T) {
 	const past = 2
 	open := (&world{rules: rules(t)}).newCall("open", args{Amount: accounts}).Command
-	migrating := slices.Concat([]machine.Command{open}, storedUpgrade(3, machine.Command{Replaces: 1}), []machine.Command{{Kind: machine.Pause}})
-	sweep := slices.Repeat([]machine.Command{{Kind: machine.Resume}, {Kind: machine.Sweep, Records: accounts}}, 2*accounts)
+	migrating := slices.Concat([]command.Command{open}, storedUpgrade(3, command.Activate{Replaces: 1}), []command.Command{{Body: command.Pause{}}})
+	sweep := slices.Repeat([]command.Command{{Body: command.Resume{}}, {Body: command.Sweep{Records: accounts}}}, 2*accounts)
 	for name, test := range map[string]struct {
-		stored  []machine.Command
+		stored  []command.Command
 		waits   bool   // for the migration
 		version uint32 // of the first call
 		alarm   string
 	}{
-		"the same layout":  {stored: storedUpgrade(4, machine.Command{Replaces: 2, At: past}), version: 3},
-		"a further layout": {stored: storedUpgrade(5, machine.Command{Replaces: 2, At: past}), waits: true, version: 3},
+		"the same layout":  {stored: storedUpgrade(4, command.Activate{Replaces: 2, At: past}), version: 3},
+		"a further layout": {stored: storedUpgrade(5, command.Activate{Replaces: 2, At: past}), waits: true, version: 3},
 		"a repair whose migration has ended": {
-			stored:  append(storedUpgrade(4, machine.Command{Replaces: 2, At: past, Repair: true}), sweep...),
+			stored:  append(storedUpgrade(4, command.Activate{Replaces: 2, At: past, Repair: true}), sweep...),
 			version: 2, alarm: "was refused when due (nothing_to_repair)",
 		},
 	} {
@@ -188,7 +189,7 @@ func TestAScheduleThatFellDueIsJudgedBeforeAnOutdatedClusterServes(t *testing.T)
 				})
 				w.runFor(time.Second)
 			}
-			w.steer(machine.Resume)
+			w.steer(command.Resume{})
 			var first *machine.Receipt
 			for tries := 0; first == nil && tries < 10_000; tries++ {
 				mustRefuseWhileOutdated(w)

@@ -2,11 +2,11 @@ package sim
 
 import (
 	"example.com/rulebook/api/voters"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 func (w *world) setPatience(patience voters.Patience) {
-	w.issue(&request{Command: machine.Command{Kind: machine.SetPatience, Patience: patience}}, false, func() {})
+	w.issue(&request{Command: command.Command{Body: command.SetPatience{Patience: patience}}}, false, func() {})
 	if !w.runUntil(calmLasts, func() bool { return w.unanswered == 0 }) {
 		w.fail("stuck", "the patience was not set")
 	}

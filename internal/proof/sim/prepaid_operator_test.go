@@ -9,6 +9,9 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/proof/audit/steps"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
@@ -16,10 +19,10 @@ import (
 
 type amount struct{ Amount int64 }
 
-func editionOf(v *machine.Version) int { return must(strconv.Atoi(v.Description.Label)) }
+func editionOf(v *lifecycle.Version) int { return must(strconv.Atoi(v.Description.Label)) }
 
 // order sends an operator's command once, so that it may come to nothing. It never outlives a rewind.
-func (p *business) order(c machine.Command) *request {
+func (p *business) order(c command.Command) *request {
 	r := &request{Command: c}
 	p.enter(r, true)
 	p.tokens++
@@ -30,7 +33,7 @@ func (p *business) order(c machine.Command) *request {
 			b.replica.Submit(r.Append(nil), func(got machine.Receipt, err error) {
 				if err == nil && got.Outcome == machine.OK {
 					r.receipt, p.accepted = &got, append(p.accepted, r)
-					p.note("ordered "+c.Kind.String(), "at index", got.Index)
+					p.note("ordered "+c.Kind().String(), "at index", got.Index)
 				}
 			})
 		})
@@ -39,74 +42,74 @@ func (p *business) order(c machine.Command) *request {
 }
 
 // insist orders a command until it has succeeded.
-func (p *business) insist(c machine.Command) {
+func (p *business) insist(c command.Command) {
 	for end := p.now + calmLasts; p.now < end; {
 		if r := p.order(c); p.runUntil(patience, func() bool { return r.receipt != nil }) {
 			return
 		}
 	}
-	p.fail("stuck", "the operator's %v does not succeed", c.Kind)
+	p.fail("stuck", "the operator's %v does not succeed", c.Kind())
 }
 
-func staging(edition int) (chunks []machine.Command) {
+func staging(edition int) (chunks []command.Command) {
 	code := module(edition)
 	for chunk := range slices.Chunk(code, protocol.ChunkSize) {
 		offset := uint32(len(chunks) * protocol.ChunkSize)
-		chunks = append(chunks, machine.Command{Kind: machine.Stage, Module: protocol.HashOf(code), Size: uint32(len(code)), Offset: offset, Chunk: chunk})
+		chunks = append(chunks, command.Command{Body: command.Stage{Module: protocol.HashOf(code), Size: uint32(len(code)), Offset: offset, Chunk: chunk}})
 	}
 	return chunks
 }
 
-func (p *business) activation(edition int, how machine.Command) machine.Command {
-	how.Kind, how.Module, how.Replaces = machine.Activate, protocol.HashOf(module(edition)), p.catalog.Active().Number
+func (p *business) activation(edition int, how command.Activate) command.Command {
+	how.Module, how.Replaces = protocol.HashOf(module(edition)), p.catalog.Active().Number
 	how.VoidsSchedule = release.SchedulesAreSpared.At(p.catalog.Level)
-	return how
+	return command.Command{Body: how}
 }
 
-func (p *business) activate(edition int, how machine.Command) {
+func (p *business) activate(edition int, how command.Activate) {
 	for _, chunk := range staging(edition) {
 		p.insist(chunk)
 	}
 	p.insist(p.activation(edition, how))
 }
 
-func (p *business) rollback() machine.Command {
-	return machine.Command{Kind: machine.Rollback, Replaces: p.catalog.Active().Number, VoidsSchedule: release.SchedulesAreSpared.At(p.catalog.Level)}
+func (p *business) rollback() command.Command {
+	return command.Command{Body: command.Rollback{Replaces: p.catalog.Active().Number, VoidsSchedule: release.SchedulesAreSpared.At(p.catalog.Level)}}
 }
 
 // gift is a job whose id is its amount.
-func (p *business) gift(n int64) machine.Command {
+func (p *business) gift(n int64) command.Command {
 	args := must(p.rules.programs[1].Description().Jobs[0].Args.Marshal(nil, &amount{n}))
-	return machine.Command{Kind: machine.Job, Name: "gift", JobID: strconv.FormatInt(n, 10), Args: args}
+	return command.Command{Body: command.Job{Name: "gift", JobID: strconv.FormatInt(n, 10), Args: args}}
 }
 
 const ampleQuota = 1 << 30
 
-func (p *business) quota(records int64) machine.Command {
+func (p *business) quota(records int64) command.Command {
 	p.seen.Cramped = true
-	return machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: records}}
+	return command.Command{Body: command.SetQuotas{Quotas: settings.Quotas{Records: records}}}
 }
 
 // operate has the operator do some kinds of things at random, while the storm lasts.
 func (p *business) operate() {
 	const ms = time.Millisecond
-	either := func(kinds ...machine.Kind) func() {
-		return func() { p.order(machine.Command{Kind: pick(p.world, kinds...)}) }
+	either := func(bodies ...command.Body) func() {
+		return func() { p.order(command.Command{Body: pick(p.world, bodies...)}) }
 	}
 	for _, habit := range []struct {
 		share float64 // of runs
 		gap   time.Duration
 		act   func()
 	}{
-		{.7, 900 * ms, func() { p.tryUpgrade(machine.Command{KeepOld: p.chance(.7)}) }},
-		{.7, 700 * ms, func() { p.tryUpgrade(machine.Command{KeepOld: p.chance(.7), At: p.midnight()}) }},
-		{.3, 1500 * ms, func() { p.tryUpgrade(machine.Command{Repair: true, At: pick(p.world, 0, p.midnight())}) }},
-		{.4, 900 * ms, func() { p.tryUpgrade(machine.Command{Probation: protocol.Terms{Window: 100}}) }},
+		{.7, 900 * ms, func() { p.tryUpgrade(command.Activate{KeepOld: p.chance(.7)}) }},
+		{.7, 700 * ms, func() { p.tryUpgrade(command.Activate{KeepOld: p.chance(.7), At: p.midnight()}) }},
+		{.3, 1500 * ms, func() { p.tryUpgrade(command.Activate{Repair: true, At: pick(p.world, 0, p.midnight())}) }},
+		{.4, 900 * ms, func() { p.tryUpgrade(command.Activate{Probation: protocol.Terms{Window: 100}}) }},
 		{.6, 600 * ms, func() { p.order(p.rollback()) }},
 		{.7, 700 * ms, func() { p.order(p.gift(p.rng.Int64N(10))) }},
 		{.5, 700 * ms, p.tryDrop},
-		{.4, 800 * ms, either(machine.PauseTimers, machine.PauseTimers, machine.ResumeTimers)},
-		{.2, 2000 * ms, either(machine.Cancel)},
+		{.4, 800 * ms, either(command.PauseTimers{}, command.PauseTimers{}, command.ResumeTimers{})},
+		{.2, 2000 * ms, either(command.Cancel{})},
 		{.2, 1000 * ms, func() { p.order(p.quota(pick[int64](p.world, 1<<10, 4<<10, ampleQuota))) }},
 	} {
 		if p.chance(habit.share) {
@@ -120,7 +123,7 @@ func (p *business) operate() {
 }
 
 // tryUpgrade chooses an edition of the same layout or the next.
-func (p *business) tryUpgrade(how machine.Command) {
+func (p *business) tryUpgrade(how command.Activate) {
 	first := (editionOf(p.catalog.Active())-1)/2*2 + 1
 	edition := first + p.rng.IntN(min(4, lastVersion+1-first))
 	for _, chunk := range staging(edition) {
@@ -139,23 +142,23 @@ func (p *business) tryUpgrade(how machine.Command) {
 // tryDrop waits for the mend, which needs the kept rows.
 func (p *business) tryDrop() {
 	if p.catalog.Active().Description.Layout == 3 {
-		p.order(machine.Command{Kind: machine.DropTable, Name: pick(p.world, "record@1", "record@2")})
+		p.order(command.Command{Body: command.DropTable{Name: pick(p.world, "record@1", "record@2")}})
 	}
 }
 
 // tidyUp lets any schedule come, and undoes what the operator has done to stop the background.
 func (p *business) tidyUp() {
 	p.runFor(2 * time.Second)
-	p.insist(machine.Command{Kind: machine.Ping})
+	p.insist(command.Command{Body: command.Ping{}})
 	if p.seen.Cramped {
 		p.insist(p.quota(ampleQuota))
 	}
 	if p.catalog.RepairNeeded || p.catalog.HoldsTimers() {
 		p.note("repaired again")
-		p.activate(twinOf(editionOf(p.catalog.Active())), machine.Command{Repair: true})
+		p.activate(twinOf(editionOf(p.catalog.Active())), command.Activate{Repair: true})
 	}
 	if p.catalog.TimersPaused {
-		p.insist(machine.Command{Kind: machine.ResumeTimers})
+		p.insist(command.Command{Body: command.ResumeTimers{}})
 	}
 	if !p.steered {
 		p.steered = true
@@ -168,7 +171,7 @@ func (p *business) listDecisions() {
 	c := p.catalog
 	p.seen.Versions, p.seen.Jobs = nil, nil
 	for _, v := range c.Versions {
-		asked := p.orders[v.Request]
+		asked, _ := p.orders[v.Request].Body.(command.Activate)
 		p.seen.Versions = append(p.seen.Versions, steps.Version{
 			First: v.First, ActivatedAt: v.ActivatedAt, Edition: int64(editionOf(&v)), ScheduledAt: asked.At, KeepOld: asked.KeepOld, Repair: asked.Repair, Restores: v.Restores,
 		})
@@ -179,12 +182,14 @@ func (p *business) listDecisions() {
 		p.seen.Jobs = append(p.seen.Jobs, steps.Job{Index: j.Index, Time: j.StartedAt, Amount: must(strconv.ParseInt(j.ID, 10, 64)), Failed: j.Failed})
 	}
 	for _, r := range p.accepted {
-		began := func(v machine.Version) bool { return v.First == r.receipt.Index+1 && v.ActivatedAt == r.receipt.Time }
+		began := func(v lifecycle.Version) bool { return v.First == r.receipt.Index+1 && v.ActivatedAt == r.receipt.Time }
+		job, isJob := r.Body.(command.Job)
+		activate, isActivate := r.Body.(command.Activate)
 		switch {
-		case r.Kind == machine.Job && started[r.JobID] != 1:
-			p.fail("wrong jobs", "the job %s was started %d times", r.JobID, started[r.JobID])
-		case (r.Kind == machine.Rollback || r.Kind == machine.Activate && r.At == 0) && !slices.ContainsFunc(c.Versions, began):
-			p.fail("lost", "no version follows the %v at index %d", r.Kind, r.receipt.Index)
+		case isJob && started[job.JobID] != 1:
+			p.fail("wrong jobs", "the job %s was started %d times", job.JobID, started[job.JobID])
+		case (r.Kind() == command.KindRollback || isActivate && activate.At == 0) && !slices.ContainsFunc(c.Versions, began):
+			p.fail("lost", "no version follows the %v at index %d", r.Kind(), r.receipt.Index)
 		}
 	}
 }

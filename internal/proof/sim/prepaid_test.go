@@ -18,6 +18,8 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/proof/audit/steps"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/recent"
@@ -44,11 +46,11 @@ type business struct {
 	tokens    int64
 
 	seen    steps.Record
-	catalog *machine.Catalog // as of the last index that has been seen
+	catalog *lifecycle.Catalog // as of the last index that has been seen
 	readers map[*boot]*reader
 	lost    []string // histories that an override has ended
 
-	orders   map[machine.ID]machine.Command // the operator's
+	orders   map[command.ID]command.Command // the operator's
 	accepted []*request                     // those of them that succeeded
 }
 
@@ -59,7 +61,7 @@ type reader struct {
 }
 
 func newBusiness(rng *rand.Rand, voters, customers int, trace io.Writer) *business {
-	p := &business{customers: customers, readers: map[*boot]*reader{}, orders: map[machine.ID]machine.Command{}}
+	p := &business{customers: customers, readers: map[*boot]*reader{}, orders: map[command.ID]command.Command{}}
 	p.world = newWorld(prepaidRules(), rng, voters, trace)
 	p.weather, p.watch = fairWeather, p.follow
 	return p
@@ -115,7 +117,7 @@ func (p *business) call(name string, a steps.Args) {
 	p.tokens++
 	a.Token = p.tokens
 	method := p.rules.programs[1].Description().Find(name)
-	r := &request{Command: machine.Command{Kind: machine.Call, Method: name, Args: must(method.Args.Marshal(nil, &a))}}
+	r := &request{Command: command.Command{Body: command.Call{Method: name, Args: must(method.Args.Marshal(nil, &a))}}}
 	p.issue(r, name != "look", func() {
 		got := r.receipt
 		if got.Outcome == machine.Refused {

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
 )
@@ -18,8 +19,8 @@ func TestAVoterThatWasAwayForARaiseJudgesAModuleAfresh(t *testing.T) {
 	own := &Rules{level: int(release.HostLevel2) - 1}
 	own.programs[1], own.programs[2] = rules(t).programs[1], duesRules().programs[cheap]
 	code := module(2)
-	stage := machine.Command{Kind: machine.Stage, Module: protocol.HashOf(code), Size: uint32(len(code)), Chunk: code}
-	own.stored = []machine.Command{stage}
+	stage := command.Command{Body: command.Stage{Module: protocol.HashOf(code), Size: uint32(len(code)), Chunk: code}}
+	own.stored = []command.Command{stage}
 	w := newWorld(own, rand.New(rand.NewPCG(1, 1)), 3, tracer())
 	w.weather = fairWeather
 	w.censor = func(p *replica.Packet) bool { // Each takes the others for an earlier release, so none raises the level yet.
@@ -31,8 +32,8 @@ func TestAVoterThatWasAwayForARaiseJudgesAModuleAfresh(t *testing.T) {
 	c := club{w, t}
 	allSay := func(ready bool) func() bool {
 		return func() bool {
-			s := c.leader().boot.replica.Catalog().Find(stage.Module)
-			return s != nil && !slices.ContainsFunc(s.Votes, func(v machine.Vote) bool { return !v.Cast() || v.Ready != ready })
+			s := c.leader().boot.replica.Catalog().Find(stage.Body.(command.Stage).Module)
+			return s != nil && !slices.ContainsFunc(s.Votes, func(v lifecycle.Vote) bool { return !v.Cast() || v.Ready != ready })
 		}
 	}
 	err := w.play(replica.DefaultSizes(), func() {

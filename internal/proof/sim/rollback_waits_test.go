@@ -6,6 +6,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // The third rollback comes while its rules are still being compiled. If it were ordered, every call after it would wait for the compiler.
@@ -18,7 +19,7 @@ func TestCallsGoOnWhileARollbackWaitsForTheCompiler(t *testing.T) {
 		c.runFor(30 * time.Second)
 		c.rollBack()
 		c.rollBack()
-		third := &request{Command: machine.Command{Kind: machine.Rollback, Replaces: c.version()}}
+		third := &request{Command: command.Command{Body: command.Rollback{Replaces: c.version()}}}
 		c.issue(third, true, func() {})
 		for member := range 3 {
 			c.runFor(200 * time.Millisecond)

@@ -13,7 +13,8 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -26,7 +27,7 @@ type Rules struct {
 	level    int // the format level at which a run begins
 
 	anyOrder bool              // of modules; otherwise each version has the module of its own number
-	stored   []machine.Command // that the first state has executed
+	stored   []command.Command // that the first state has executed
 }
 
 // BuildRules compiles the versions in the folder testdata.
@@ -80,7 +81,7 @@ type programs struct {
 	loads     [lastVersion + 1]int // of each module
 }
 
-func (p *programs) Begin([]machine.Module, int) {}
+func (p *programs) Begin([]lifecycle.Module, int) {}
 
 func (p *programs) Keep(modules []protocol.Hash) {
 	p.kept = modules

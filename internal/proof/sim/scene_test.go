@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/rehearsal/past"
 )
@@ -17,17 +18,17 @@ import (
 // audience takes the scene that one replica shows it.
 type audience struct {
 	w     *world
-	cue   machine.ID
+	cue   command.ID
 	scene *past.Scene
 }
 
-func (a *audience) Cue() machine.ID        { return a.cue }
+func (a *audience) Cue() command.ID        { return a.cue }
 func (a *audience) Abandon(error)          { a.w.note("abandoned a rehearsal") }
 func (a *audience) Show(scene *past.Scene) { a.scene = scene }
 
 // pinScenes has every replica that will wait for a new cue, and orders that. The returned function compares what they showed.
 func (w *world) pinScenes() (compare func()) {
-	var cue machine.ID
+	var cue command.ID
 	binary.LittleEndian.PutUint64(cue[:], w.rng.Uint64())
 	binary.LittleEndian.PutUint64(cue[8:], w.rng.Uint64())
 	var audiences []*audience
@@ -37,7 +38,7 @@ func (w *world) pinScenes() (compare func()) {
 		}
 	})
 	if b := w.anyHost().boot; b != nil {
-		ping := (&machine.Command{Kind: machine.Ping, ID: cue}).Append(nil)
+		ping := (&command.Command{ID: cue, Body: command.Ping{}}).Append(nil)
 		b.on(0, func() { b.replica.Submit(ping, func(machine.Receipt, error) {}) })
 	}
 	return func() {
@@ -113,11 +114,11 @@ func TestACueIsFoundInACompressedBatch(t *testing.T) {
 	t.Parallel()
 	w := newWorld(rules(t), rand.New(rand.NewPCG(1, 0)), 3, nil)
 	err := w.play(w.pickSizes(), func() {
-		a, b := &audience{w: w, cue: machine.ID([]byte("a cue, of sorts."))}, w.machines[1].boot
+		a, b := &audience{w: w, cue: command.ID([]byte("a cue, of sorts."))}, w.machines[1].boot
 		w.runUntil(time.Minute, func() bool { return b.replica.Admit(a) == nil })
-		echo := machine.Command{Kind: machine.Call, Method: "unknown", Args: bytes.Repeat(a.cue[:12], 1000)}
+		echo := command.Command{Body: command.Call{Method: "unknown", Args: bytes.Repeat(a.cue[:12], 1000)}}
 		b.on(0, func() {
-			for _, c := range []machine.Command{echo, {Kind: machine.Ping, ID: a.cue}} {
+			for _, c := range []command.Command{echo, {ID: a.cue, Body: command.Ping{}}} {
 				b.replica.Submit(c.Append(nil), func(machine.Receipt, error) {})
 			}
 		})

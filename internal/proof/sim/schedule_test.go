@@ -5,6 +5,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // schedule has a version activated after a delay. Its module must fit in one chunk.
@@ -12,8 +13,8 @@ func (s *story) schedule(l line) {
 	code := module(l.number(0))
 	hash := protocol.HashOf(code)
 	s.scheduledFor = epoch.Add(s.now + l.duration(1)).UnixNano()
-	activate := &request{Command: machine.Command{Kind: machine.Activate, Module: hash, Replaces: uint32(l.number(0) - 1), At: s.scheduledFor}}
-	s.issue(&request{Command: machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Chunk: code}}, false, func() {
+	activate := &request{Command: command.Command{Body: command.Activate{Module: hash, Replaces: uint32(l.number(0) - 1), At: s.scheduledFor}}}
+	s.issue(&request{Command: command.Command{Body: command.Stage{Module: hash, Size: uint32(len(code)), Chunk: code}}}, false, func() {
 		s.issue(activate, true, func() {})
 	})
 	if !s.runUntil(10*time.Second, func() bool { return activate.receipt != nil }) || activate.receipt.Outcome != machine.OK {

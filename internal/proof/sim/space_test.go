@@ -9,6 +9,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // A volume is a disk of some size, of which other files take a part.
@@ -50,8 +51,8 @@ func (w *world) mountVolumes() map[*host]volume {
 }
 
 // refusal sends a command once, and returns why it was refused, if it was.
-func (c club) refusal(command machine.Command) string {
-	r := &request{Command: command}
+func (c club) refusal(cmd command.Command) string {
+	r := &request{Command: cmd}
 	c.enter(r, true)
 	var got *machine.Receipt
 	c.leader().boot.replica.Submit(r.Append(nil), func(receipt machine.Receipt, err error) { got = new(must(receipt, err)) })
@@ -183,7 +184,7 @@ func TestAVoterWhoseDiskIsExhaustedIsNoSpare(t *testing.T) {
 func TestReceiptsExpireOnFullDisks(t *testing.T) {
 	inClub(t, func(c club) {
 		volumes := c.mountVolumes()
-		keyed := machine.Command{Kind: machine.Ping, ID: machine.ID{9}, Deadline: c.status().Time.Add(5 * time.Second).UnixNano()}
+		keyed := command.Command{ID: command.ID{9}, Deadline: c.status().Time.Add(5 * time.Second).UnixNano(), Body: command.Ping{}}
 		c.leader().boot.replica.Submit(keyed.Append(nil), func(machine.Receipt, error) {})
 		c.each(func(h *host) { volumes[h] = volume{total: 1 << 20, others: 1 << 20} })
 		c.await("a receipt on full disks", time.Second, func() bool { return c.disksFull() && c.status().Receipts == 1 })
@@ -205,12 +206,14 @@ func TestAPassThatTheCeilingPausedGoesOnByItself(t *testing.T) {
 				c.each(func(h *host) { volumes[h] = volumeOf(h, 16<<20, 95) })
 				c.runFor(2 * time.Second)
 				gift := c.gift()
-				gift.Args = must(c.rules.programs[cheap].Description().Jobs[0].Args.FromJSON(nil, []byte(`{"amount": 1000000000}`)))
+				job := gift.Body.(command.Job)
+				job.Args = must(c.rules.programs[cheap].Description().Jobs[0].Args.FromJSON(nil, []byte(`{"amount": 1000000000}`)))
+				gift.Body = job
 				c.do(gift)
 				c.await("it pauses", 5*time.Second, func() bool { return c.status().Job.State == status.JobPaused })
 				want := status.JobDone
 				if operatorPauses {
-					c.do(machine.Command{Kind: machine.Pause})
+					c.do(command.Command{Body: command.Pause{}})
 					want = status.JobPaused
 				}
 				if c.runFor(2 * time.Second); c.status().Job.State != status.JobPaused {

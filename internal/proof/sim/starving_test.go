@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica"
 )
 
@@ -18,7 +19,7 @@ func TestAFullReplicaAnswersAFirstCommand(t *testing.T) {
 		w.call("open", args{Amount: accounts}, func() {})
 		w.runFor(3 * time.Second)
 		door := w.machines[1].boot.replica
-		large := (&machine.Command{Kind: machine.Call, Method: "nothing", Args: make([]byte, 64<<10)}).Append(nil)
+		large := command.Encode(command.Call{Method: "nothing", Args: make([]byte, 64<<10)})
 		for range 9 {
 			for range 512 {
 				door.Submit(large, func(machine.Receipt, error) {})

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/proof/audit/steps"
 	"example.com/rulebook/internal/replica"
 )
@@ -54,8 +54,8 @@ func (p *business) expect(t *testing.T, want Stats) {
 
 func (p *business) runTo(at time.Duration) { p.runFor(at - p.now) }
 
-func (p *business) atMidnight() machine.Command {
-	return machine.Command{At: epoch.Add(firstMidnight).UnixNano(), KeepOld: true}
+func (p *business) atMidnight() command.Activate {
+	return command.Activate{At: epoch.Add(firstMidnight).UnixNano(), KeepOld: true}
 }
 
 // The leader activates the scheduled layout, converts and renews, and must undo it all.
@@ -81,7 +81,7 @@ func TestARollbackRetriesFailedRenewalsAfterAPowerCut(t *testing.T) {
 	p := beforeMidnight(t, 50, 3, func(p *business) {
 		p.activate(2, p.atMidnight())
 		p.runTo(firstMidnight + shortDay/2)
-		p.insist(machine.Command{Kind: machine.PauseTimers})
+		p.insist(command.Command{Body: command.PauseTimers{}})
 		p.runFor(shortDay)
 		p.insist(p.rollback())
 		p.each((*host).crash)
@@ -94,13 +94,13 @@ func TestARollbackRetriesFailedRenewalsAfterAPowerCut(t *testing.T) {
 
 func TestAJobAndAMendOutlastTheirLeaders(t *testing.T) {
 	p := beforeMidnight(t, 50, 3, func(p *business) {
-		p.insist(machine.Command{Kind: machine.PauseTimers})
+		p.insist(command.Command{Body: command.PauseTimers{}})
 		p.runTo(firstMidnight + shortDay/2)
 		for _, begin := range []func(){
-			func() { p.activate(3, machine.Command{KeepOld: true}) },
+			func() { p.activate(3, command.Activate{KeepOld: true}) },
 			func() { p.insist(p.gift(5)) },
-			func() { p.activate(5, machine.Command{}) },
-			func() { p.insist(machine.Command{Kind: machine.DropTable, Name: "record@1"}) },
+			func() { p.activate(5, command.Activate{}) },
+			func() { p.insist(command.Command{Body: command.DropTable{Name: "record@1"}}) },
 		} {
 			p.call("pay", steps.Args{Key: p.customer(), To: p.customer(), Amount: 1})
 			begin()

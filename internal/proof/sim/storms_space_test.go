@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/settings"
 )
 
 // In a storm, other files come and go on small volumes. So ceilings come and go too, and logs are shed under voters that lag.
@@ -25,7 +25,7 @@ func runShortDisks(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
 			if volumes[h] = (volume{total, w.rng.Int64N(total)}); h.boot == nil {
 				return
 			}
-			if c := h.boot.replica.Catalog(); c != nil && c.Ceiling != (machine.Ceiling{}) {
+			if c := h.boot.replica.Catalog(); c != nil && c.Ceiling != (settings.Ceiling{}) {
 				w.note("seen under a ceiling")
 			}
 		})

@@ -11,6 +11,7 @@ import (
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
@@ -120,7 +121,7 @@ func TestARemovedVotersKeyCannotLeadAnEmptyDisk(t *testing.T) {
 func TestALearnersKeyHasNoOperatorsRights(t *testing.T) {
 	t.Parallel()
 	withThreeVoters(t, []string{"admit via r1", `until r4 say "serving"`}, func(s *story) {
-		revoke := machine.Command{Kind: machine.Revoke, By: "nobody", Name: "operator"}
+		revoke := command.Command{By: "nobody", Body: command.Revoke{Name: "operator"}}
 		s.machines[4].boot.replica.Submit(revoke.Append(nil), func(machine.Receipt, error) {})
 		s.censor = func(p *replica.Packet) bool { // a thief need not run our code
 			if p.From == 4 {

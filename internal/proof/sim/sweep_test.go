@@ -3,7 +3,7 @@ package sim
 import (
 	"strconv"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -33,8 +33,8 @@ func (s *story) noteSteps(entry []byte) {
 		return
 	}
 	for _, encoded := range batch.Commands {
-		if c := new(machine.Command); c.Parse(encoded) == nil && c.Kind == machine.Sweep {
-			s.stats[lastStep] = int(c.Records)
+		if c := new(command.Command); c.Parse(encoded) == nil && c.Kind() == command.KindSweep {
+			s.stats[lastStep] = int(c.Body.(command.Sweep).Records)
 		}
 	}
 }

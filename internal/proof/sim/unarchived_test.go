@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica"
 )
 
@@ -31,11 +32,11 @@ func inArchivedClub(t *testing.T, script func(archivedClub)) {
 		a.archive()
 		c.every(20*time.Millisecond, func() {
 			if !c.disksFull() {
-				malformed := machine.Command{Kind: machine.Call, Method: "look", Args: make([]byte, 4000)}
+				malformed := command.Call{Method: "look", Args: make([]byte, 4000)}
 				for i := range malformed.Args {
 					malformed.Args[i] = byte(c.upTo(256))
 				}
-				c.leader().boot.replica.Submit(malformed.Append(nil), func(machine.Receipt, error) {})
+				c.leader().boot.replica.Submit(command.Encode(malformed), func(machine.Receipt, error) {})
 			}
 		})
 		script(a)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 func TestAnOperatorsCommandsGoBeforeABacklog(t *testing.T) {
@@ -20,7 +21,7 @@ func goBeforeABacklog(t *testing.T, doorFor func(leader int) int) {
 		door := w.machines[doorFor(w.lastLeader)].boot.replica
 		w.runFor(3 * time.Second)
 		before, index := door.Index(), map[string]uint64{}
-		submit := func(name string, c machine.Command) {
+		submit := func(name string, c command.Command) {
 			door.Submit(c.Append(nil), func(r machine.Receipt, err error) {
 				if index[name] = r.Index - before; err != nil {
 					t.Errorf("%s: %v", name, err)
@@ -28,11 +29,11 @@ func goBeforeABacklog(t *testing.T, doorFor func(leader int) int) {
 			})
 		}
 		for range backlog {
-			submit("a call", machine.Command{Kind: machine.Call, Method: "nothing"})
+			submit("a call", command.Command{Body: command.Call{Method: "nothing"}})
 		}
-		submit("a client's ping", machine.Command{Kind: machine.Ping})
-		submit("a look", machine.Command{Kind: machine.Ping, By: "operator"})
-		submit("a decision", machine.Command{Kind: machine.Revoke, By: "operator", Name: "mallory"})
+		submit("a client's ping", command.Command{Body: command.Ping{}})
+		submit("a look", command.Command{By: "operator", Body: command.Ping{}})
+		submit("a decision", command.Command{By: "operator", Body: command.Revoke{Name: "mallory"}})
 		w.runUntil(10*time.Second, func() bool { return index["a client's ping"] != 0 })
 		look, decision := index["a look"], index["a decision"]
 		if look == 0 || decision != look+1 || decision > backlog/2 || index["a client's ping"] < backlog {

@@ -10,6 +10,7 @@ import (
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -179,9 +180,9 @@ func (w *world) change(b *boot, step voters.Step, voter int) bool {
 	if step != voters.Admit {
 		next = next.Ordered(voters.Order{Step: step, Name: name, Era: b.replica.File.Era})
 	}
-	command := machine.Command{Kind: machine.SetVoters, Voters: next}
+	cmd := command.Command{Body: command.SetVoters{Voters: next}}
 	b.on(0, func() {
-		b.replica.Submit(command.Append(nil), func(r machine.Receipt, err error) {
+		b.replica.Submit(cmd.Append(nil), func(r machine.Receipt, err error) {
 			if err == nil && r.Outcome == machine.OK {
 				w.note(string(step), name)
 			}

@@ -13,6 +13,9 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/wire"
@@ -50,15 +53,15 @@ type joining struct {
 	In, Every         int64 // milliseconds
 }
 
-func (j joining) call() machine.Command {
-	return machine.Command{Kind: machine.Call, Method: "join", Args: must(duesRules().programs[cheap].Description().Find("join").Args.Marshal(nil, &j))}
+func (j joining) call() command.Command {
+	return command.Command{Body: command.Call{Method: "join", Args: must(duesRules().programs[cheap].Description().Find("join").Args.Marshal(nil, &j))}}
 }
 
-func inClub(t *testing.T, script func(c club), stored ...machine.Command) {
+func inClub(t *testing.T, script func(c club), stored ...command.Command) {
 	inClubFrom(t, 1, release.Highest, script, stored...)
 }
 
-func inClubFrom(t *testing.T, seed uint64, level int, script func(c club), stored ...machine.Command) {
+func inClubFrom(t *testing.T, seed uint64, level int, script func(c club), stored ...command.Command) {
 	t.Parallel()
 	rules := *duesRules()
 	rules.stored, rules.level = stored, level
@@ -84,13 +87,13 @@ func (c club) await(what string, limit time.Duration, done func() bool) {
 	}
 }
 
-func (c club) do(command machine.Command) *machine.Receipt {
+func (c club) do(cmd command.Command) *machine.Receipt {
 	c.t.Helper()
-	r := &request{Command: command}
-	c.issue(r, command.Kind != machine.Stage, func() {})
+	r := &request{Command: cmd}
+	c.issue(r, cmd.Kind() != command.KindStage, func() {})
 	c.await("an answer", time.Minute, func() bool { return r.receipt != nil })
 	if r.receipt.Outcome != machine.OK {
-		c.t.Fatalf("%v: %+v", command.Kind, r.receipt)
+		c.t.Fatalf("%v: %+v", cmd.Kind(), r.receipt)
 	}
 	return r.receipt
 }
@@ -104,27 +107,27 @@ func (c club) join(j joining) {
 
 // backlog leaves so many members overdue, and the timers paused.
 func (c club) backlog(members int) {
-	c.do(machine.Command{Kind: machine.PauseTimers})
+	c.do(command.Command{Body: command.PauseTimers{}})
 	c.join(joining{First: 1, Last: members})
 }
 
-func (c club) activate(version int, how machine.Command) {
-	how.Kind, how.Replaces = machine.Activate, c.do(machine.Command{Kind: machine.Ping}).Version
+func (c club) activate(version int, how command.Activate) {
+	how.Replaces = c.do(command.Command{Body: command.Ping{}}).Version
 	how.Module = c.stage(module(version))
-	c.do(how)
+	c.do(command.Command{Body: how})
 }
 
 func (c club) stage(code []byte) protocol.Hash {
 	hash := protocol.HashOf(code)
 	for offset := 0; offset < len(code); offset += protocol.ChunkSize {
 		chunk := code[offset:min(len(code), offset+protocol.ChunkSize)]
-		c.do(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk})
+		c.do(command.Command{Body: command.Stage{Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}})
 	}
 	return hash
 }
 
-func (c club) gift() machine.Command {
-	return machine.Command{Kind: machine.Job, Name: "gift", JobID: "1", Args: must(c.rules.programs[cheap].Description().Jobs[0].Args.FromJSON(nil, []byte("{}")))}
+func (c club) gift() command.Command {
+	return command.Command{Body: command.Job{Name: "gift", JobID: "1", Args: must(c.rules.programs[cheap].Description().Jobs[0].Args.FromJSON(nil, []byte("{}")))}}
 }
 
 // wakes returns the logged time of every wake that a leader has sent out, in order.
@@ -134,8 +137,8 @@ func (c club) wakes() (times []int64) {
 		if b.Parse(data) != nil {
 			continue
 		}
-		for _, command := range b.Commands {
-			if machine.KindOf(command) == machine.Wake {
+		for _, cmd := range b.Commands {
+			if command.KindOf(cmd) == command.KindWake {
 				times = append(times, b.Time)
 			}
 		}
@@ -177,11 +180,11 @@ func TestStepMeetsPause(t *testing.T) {
 		c.backlog(300)
 		c.expect(5*time.Second, 0, status.Timer{Set: 300}, true)
 		look := c.rules.programs[cheap].Description().Find("look")
-		reply := c.do(machine.Command{Kind: machine.Call, Method: "look", Args: must(look.Args.FromJSON(nil, []byte(`{"member": "3"}`)))}).Reply
+		reply := c.do(command.Command{Body: command.Call{Method: "look", Args: must(look.Args.FromJSON(nil, []byte(`{"member": "3"}`)))}}).Reply
 		if got := string(must(look.Reply.ToJSON(nil, reply))); got != `{"paid":1,"gifts":0,"every":0,"grow":0,"notes":""}` {
 			t.Errorf("a call during the pause saw %s", got)
 		}
-		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.do(command.Command{Body: command.ResumeTimers{}})
 		c.expect(time.Second, 299, status.Timer{}, false)
 	})
 }
@@ -190,7 +193,7 @@ func TestANewLeaderCarriesOnWaking(t *testing.T) {
 	inClub(t, func(c club) {
 		const members, inFlight = 10_000, 300
 		c.backlog(members)
-		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.do(command.Command{Body: command.ResumeTimers{}})
 		c.await("some are billed", time.Second, func() bool { return c.status().Timers.Timers[0].Set < members*3/4 })
 		old := c.leader()
 		old.crash()
@@ -211,7 +214,7 @@ func TestWakesAndAJobShareOneCap(t *testing.T) {
 		const members = 150_000
 		c.backlog(members)
 		c.do(c.gift()) // which bills those that it reaches, so those are not woken
-		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.do(command.Command{Body: command.ResumeTimers{}})
 		var before, fastest uint64
 		for c.status().Job.State != status.JobDone {
 			c.runFor(500 * time.Millisecond)
@@ -228,7 +231,7 @@ func TestWakesAndAJobShareOneCap(t *testing.T) {
 func TestAMigrationRunsOverdueTimersAtThePaceOfSteps(t *testing.T) {
 	inClub(t, func(c club) {
 		c.backlog(5000)
-		c.activate(rewritten, machine.Command{})
+		c.activate(rewritten, command.Activate{})
 		if c.runFor(200 * time.Millisecond); c.status().Timers.Timers[0].Set < 2500 {
 			t.Errorf("it has left %+v", c.status().Timers)
 		}
@@ -239,9 +242,10 @@ func TestAMigrationRunsOverdueTimersAtThePaceOfSteps(t *testing.T) {
 // Another version could read other values from the same bytes.
 func TestAJobStartsOnlyUnderTheVersionThatItsArgumentsWereEncodedFor(t *testing.T) {
 	inClub(t, func(c club) {
-		job := &request{Command: c.gift()}
-		job.Replaces = 1
-		c.activate(dear, machine.Command{})
+		gift := c.gift().Body.(command.Job)
+		gift.Replaces = 1
+		job := &request{Command: command.Command{Body: gift}}
+		c.activate(dear, command.Activate{})
 		c.issue(job, true, func() {})
 		if c.runFor(time.Second); job.receipt.Reason != protocol.WrongPredecessor || c.status().Job != nil {
 			t.Errorf("it got %+v", job.receipt)
@@ -251,18 +255,18 @@ func TestAJobStartsOnlyUnderTheVersionThatItsArgumentsWereEncodedFor(t *testing.
 
 func TestAWaitingTimerIsWokenOnlyByAVersionThatHasIt(t *testing.T) {
 	inClub(t, func(c club) {
-		c.activate(broken, machine.Command{})
+		c.activate(broken, command.Activate{})
 		c.join(joining{First: 1, Last: 10})
 		c.expect(10*time.Second, 10, status.Timer{Set: 1, Failed: 1}, false)
 		c.join(joining{First: 11, Last: 15, In: 5000})
-		c.activate(bare, machine.Command{})
+		c.activate(bare, command.Activate{})
 		c.expect(20*time.Second, 15, status.Timer{Set: 6, Failed: 1, Waiting: 5, Undeclared: true}, false)
 		c.each((*host).crash)
 		c.each((*host).start)
 		c.expect(10*time.Second, 15, status.Timer{Set: 6, Failed: 1, Waiting: 5, Undeclared: true}, false)
-		c.do(machine.Command{Kind: machine.Rollback, Replaces: 3})
+		c.do(command.Command{Body: command.Rollback{Replaces: 3}})
 		c.expect(time.Second, 21, status.Timer{Set: 1, Failed: 1}, false)
-		c.activate(dear, machine.Command{})
+		c.activate(dear, command.Activate{})
 		c.expect(time.Second, 22, status.Timer{}, false)
 	})
 }
@@ -270,9 +274,9 @@ func TestAWaitingTimerIsWokenOnlyByAVersionThatHasIt(t *testing.T) {
 func TestAStuckConversionIsNotWoken(t *testing.T) {
 	inClub(t, func(c club) {
 		c.join(joining{First: 1, Last: 10, In: 5000})
-		c.activate(jammed, machine.Command{})
+		c.activate(jammed, command.Activate{})
 		c.expect(20*time.Second, 9, status.Timer{Set: 1}, true)
-		c.activate(rewritten, machine.Command{Repair: true})
+		c.activate(rewritten, command.Activate{Repair: true})
 		c.expect(time.Second, 10, status.Timer{}, false)
 	})
 }
@@ -280,9 +284,9 @@ func TestAStuckConversionIsNotWoken(t *testing.T) {
 func TestWakesThatAFullQuotaRefusesBackOff(t *testing.T) {
 	inClub(t, func(c club) {
 		c.join(joining{First: 1, Last: 10, In: 1000, Grow: 2000})
-		c.do(machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1024}})
+		c.do(command.Command{Body: command.SetQuotas{Quotas: settings.Quotas{Records: 1024}}})
 		c.expect(25*time.Second, 40, status.Timer{Set: 10}, true) // after 1, 3, 7 and 15 seconds
-		c.do(machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1 << 20}})
+		c.do(command.Command{Body: command.SetQuotas{Quotas: settings.Quotas{Records: 1 << 20}}})
 		c.expect(time.Second, 50, status.Timer{}, false)
 	})
 }
@@ -291,11 +295,11 @@ func TestWakesThatAFullQuotaRefusesBackOff(t *testing.T) {
 func TestTimersThatTheQuotaRefusesDoNotHoldUpLaterOnes(t *testing.T) {
 	inClub(t, func(c club) {
 		const refused = 5000
-		c.do(machine.Command{Kind: machine.PauseTimers})
+		c.do(command.Command{Body: command.PauseTimers{}})
 		c.join(joining{First: 1, Last: refused, Grow: 20})
 		c.join(joining{First: 0, Last: 0, In: 1000, Grow: -1})
-		c.do(machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1024}})
-		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.do(command.Command{Body: command.SetQuotas{Quotas: settings.Quotas{Records: 1024}}})
+		c.do(command.Command{Body: command.ResumeTimers{}})
 		c.expect(2*time.Second, refused+1, status.Timer{Set: refused}, true)
 		c.expect(8*time.Second, refused+1, status.Timer{Set: refused}, true)
 		c.expect(4*time.Second, 2*refused+1, status.Timer{Set: refused}, true)
@@ -307,7 +311,7 @@ func TestAConversionThatEmitsEventsKeepsToThePaceOfSteps(t *testing.T) {
 		t.Run(fmt.Sprint("events=", every), func(t *testing.T) {
 			inClub(t, func(c club) {
 				c.join(joining{First: 1, Last: 8000, In: 1e9, Every: int64(every)})
-				c.activate(rewritten, machine.Command{})
+				c.activate(rewritten, command.Activate{})
 				if c.runFor(500 * time.Millisecond); (c.status().Migration == nil) != wantDone {
 					t.Errorf("the migration is at %+v", c.status().Migration)
 				}
@@ -320,10 +324,10 @@ func TestAConversionThatEmitsEventsKeepsToThePaceOfSteps(t *testing.T) {
 // Each wake runs twenty timers, so at first the pace allows only 250 a second.
 func TestThePaceCountsEveryStepOfAWake(t *testing.T) {
 	inClub(t, func(c club) {
-		c.do(machine.Command{Kind: machine.PauseTimers})
+		c.do(command.Command{Body: command.PauseTimers{}})
 		c.join(joining{First: 1, Last: 600, Every: 1000})
 		c.runFor(20 * time.Second)
-		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.do(command.Command{Body: command.ResumeTimers{}})
 		if c.runFor(200 * time.Millisecond); len(c.wakes()) > 300 {
 			t.Errorf("there have been %d wakes", len(c.wakes()))
 		}
@@ -334,11 +338,11 @@ func TestThePaceCountsEveryStepOfAWake(t *testing.T) {
 // Steps that are dropped cost as much as those that are stored, and they come again in every round.
 func TestThePaceCountsTheStepsThatAFullQuotaDrops(t *testing.T) {
 	inClub(t, func(c club) {
-		c.do(machine.Command{Kind: machine.PauseTimers})
+		c.do(command.Command{Body: command.PauseTimers{}})
 		c.join(joining{First: 1, Last: 600, Every: 1000, Grow: 1})
-		c.do(machine.Command{Kind: machine.SetQuotas, Quotas: machine.Quotas{Records: 1024}})
+		c.do(command.Command{Body: command.SetQuotas{Quotas: settings.Quotas{Records: 1024}}})
 		c.runFor(20 * time.Second)
-		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.do(command.Command{Body: command.ResumeTimers{}})
 		if c.runFor(200 * time.Millisecond); len(c.wakes()) > 300 {
 			t.Errorf("there have been %d wakes", len(c.wakes()))
 		}
@@ -359,12 +363,12 @@ func TestTimerMeetsAScheduleThatAwaitsVotes(t *testing.T) {
 	inClub(t, func(c club) {
 		slow, restarted := c.machines[c.lastLeader%3+1], c.machines[(c.lastLeader+1)%3+1]
 		slow.compilesIn = 15 * time.Second
-		c.activate(broken, machine.Command{At: epoch.Add(c.now + 5*time.Second).UnixNano()})
+		c.activate(broken, command.Activate{At: epoch.Add(c.now + 5*time.Second).UnixNano()})
 		c.join(joining{First: 1, Last: 10, In: 5000})
 		restarted.crash()
 		restarted.compilesIn = time.Minute
 		restarted.start()
-		c.do(machine.Command{Kind: machine.Ready, Module: protocol.HashOf(module(broken)), Voter: uint8(restarted.voter), Refusal: machine.Withdrawn.Refusal, Incapable: true})
+		c.do(command.Command{Body: command.Ready{Module: protocol.HashOf(module(broken)), Voter: uint8(restarted.voter), Refusal: lifecycle.Withdrawn.Refusal, Incapable: true}})
 		c.expect(8*time.Second, 0, status.Timer{Set: 10}, true)
 		c.expect(10*time.Second, 10, status.Timer{Set: 1, Failed: 1}, false) // so they ran under the scheduled version
 	})
@@ -375,13 +379,13 @@ func TestAnObserverCannotWakeOrStartAJob(t *testing.T) {
 		c.addObservers(1, "A")
 		c.settleObservers()
 		before := c.status().Index
-		commands := []machine.Command{
-			{Kind: machine.Ping}, {Kind: machine.Wake, Key: []byte("1")}, c.gift(), {Kind: machine.DropTable, Name: "record@1"}, {Kind: machine.PauseTimers}, {Kind: machine.ResumeTimers},
+		commands := []command.Command{
+			{Body: command.Ping{}}, {Body: command.Wake{Key: []byte("1")}}, c.gift(), {Body: command.DropTable{Name: "record@1"}}, {Body: command.PauseTimers{}}, {Body: command.ResumeTimers{}},
 		}
-		for i, command := range commands {
-			c.intrude(c.leader(), parcelOf(2, uint64(i+1), command.Append(nil)))
+		for i, cmd := range commands {
+			c.intrude(c.leader(), parcelOf(2, uint64(i+1), cmd.Append(nil)))
 			if c.runFor(time.Second); c.status().Index != before+1 { // only the ping
-				t.Fatalf("after an observer's %v, the index has gone from %d to %d", command.Kind, before, c.status().Index)
+				t.Fatalf("after an observer's %v, the index has gone from %d to %d", cmd.Kind(), before, c.status().Index)
 			}
 		}
 	})
@@ -392,7 +396,7 @@ func TestOldModulesStayCompiledWhileTheirTimersAreOutstanding(t *testing.T) {
 		const compiling = 5 * time.Second
 		c.backlog(10)
 		for _, version := range []int{dear, bare, broken} {
-			c.activate(version, machine.Command{})
+			c.activate(version, command.Activate{})
 		}
 		c.runFor(30 * time.Second) // for a snapshot, from which it will start
 		h := c.machines[c.lastLeader%3+1]
@@ -408,7 +412,7 @@ func TestOldModulesStayCompiledWhileTheirTimersAreOutstanding(t *testing.T) {
 			t.Error("it serves before it has compiled the first module")
 		}
 		c.await("it serves", 4*compiling, serves)
-		c.do(machine.Command{Kind: machine.ResumeTimers})
+		c.do(command.Command{Body: command.ResumeTimers{}})
 		c.await("it lets go of the module", time.Second, func() bool { return !keeps() })
 	})
 }
@@ -418,7 +422,7 @@ func TestATimerThatIsNotYetDueKeepsNoOldModule(t *testing.T) {
 	inClub(t, func(c club) {
 		c.join(joining{First: 11, Last: 20, Every: month})
 		for _, version := range []int{dear, broken, dear} { // beyond the reach of two rollbacks
-			c.activate(version, machine.Command{})
+			c.activate(version, command.Activate{})
 		}
 		c.expect(time.Second, 10, status.Timer{Set: 10}, false)
 		c.each(func(h *host) {
@@ -437,7 +441,7 @@ func TestAModuleThatWasLetGoIsCompiledAsTheBacklogNearsIt(t *testing.T) {
 		h.start()
 		c.backlog(1)
 		for i, version := range []int{cheap, broken, dear, cheap, dear} {
-			c.activate(version, machine.Command{})
+			c.activate(version, command.Activate{})
 			c.join(joining{First: 2 + i, Last: 2 + i})
 		}
 		c.runFor(time.Second)

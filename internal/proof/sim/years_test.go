@@ -20,6 +20,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -279,7 +280,7 @@ func (s *story) excusesJust(away int) bool {
 
 // answersAPing gives the cluster a few seconds to answer at any replica.
 func (s *story) answersAPing() (answered bool) {
-	ping := (&machine.Command{Kind: machine.Ping}).Append(nil)
+	ping := command.Encode(command.Ping{})
 	for try := 0; try < 20 && !answered; try++ {
 		s.each(func(h *host) {
 			if b := h.boot; b != nil && b.replica.Status().State == status.Serving {

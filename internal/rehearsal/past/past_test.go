@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -13,7 +14,7 @@ import (
 
 func calls(n int) (commands [][]byte) {
 	for i := range n {
-		c := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Method: "charge", Args: fmt.Appendf(nil, "%32d", i)}
+		c := command.Command{ID: command.ID{1}, Body: command.Call{Method: "charge", Args: fmt.Appendf(nil, "%32d", i)}}
 		commands = append(commands, c.Append(nil))
 	}
 	return commands

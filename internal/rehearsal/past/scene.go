@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/table"
 )
 
 // A Scene is the state at one index, and the calls that led up to it. One goroutine uses it at a time.
 type Scene struct {
 	*machine.Pin
-	Cue machine.ID
+	Cue command.ID
 	// Since is the index after which it knows every call. It is the end of a batch, and differs between replicas.
 	Since uint64
 	Gap
@@ -60,9 +61,9 @@ func (b *batch) appendCalls(calls []Call) []Call {
 		distance, n := binary.Uvarint(rest)
 		length, m := binary.Uvarint(rest[n:])
 		rest = rest[n+m:]
-		var c machine.Command
+		var c command.Envelope
 		c.Parse(rest[:length]) // The machine has parsed it before.
-		calls, rest = append(calls, Call{b.last - distance, b.time, c.By, c.Method, c.Args}), rest[length:]
+		calls, rest = append(calls, Call{b.last - distance, b.time, string(c.By), string(c.Method), c.Args}), rest[length:]
 	}
 	return calls
 }

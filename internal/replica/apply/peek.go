@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // Peek is a request to see a record as it is stored, without running any rules. The record is read
@@ -12,7 +14,7 @@ import (
 type Peek struct {
 	Key []byte
 	// Sequences, unless it is nil, asks in place of a record which of these have begun, of the caller By.
-	Sequences []machine.ID
+	Sequences []command.ID
 	By        string
 	// Show runs at most once, on the loop.
 	Show func(Stored)
@@ -27,8 +29,8 @@ type Stored struct {
 	Value  []byte
 	// Spoilt says that this replica's memory is damaged there, so that it cannot tell.
 	Spoilt  bool
-	Catalog *machine.Catalog // which says what it holds
-	Begun   []uint32         // places in Peek.Sequences
+	Catalog *lifecycle.Catalog // which says what it holds
+	Begun   []uint32           // places in Peek.Sequences
 }
 
 type peeked struct {
@@ -57,7 +59,7 @@ func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
 }
 
 func begun(m *machine.Machine, p *Peek) (places []uint32) {
-	call := machine.Command{By: p.By}
+	call := command.Command{By: p.By}
 	for place, id := range p.Sequences {
 		if call.ID = id; m.RanInSequence(&call) > 0 {
 			places = append(places, uint32(place))

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/rehearsal/past"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -14,7 +14,7 @@ import (
 // Every replica that rehearses waits for the same ping, its cue, and pins the state at the end
 // of the batch that holds it. If that batch is rewound, the cue may come again in another.
 type Audience interface {
-	Cue() machine.ID
+	Cue() command.ID
 	// Show hands over the scene, once a majority has attested it.
 	Show(*past.Scene)
 	// Abandon says that the rehearsal should stop, and let go of any scene.
@@ -31,15 +31,15 @@ func (a *Applier) Dismiss() { a.rehearsal = rehearsal{} }
 
 type rehearsal struct {
 	audience Audience   // nil if there is none
-	cue      machine.ID // zero unless it waits for its scene
+	cue      command.ID // zero unless it waits for its scene
 	version  uint32     // that was active when it came
 }
 
 // holdsCue reports whether a batch has the ping that a rehearsal waits for.
-func holdsCue(b *wire.Batch, cue machine.ID) bool {
-	return cue != machine.ID{} && slices.ContainsFunc(b.Commands, func(command []byte) bool {
-		var c machine.Command
-		return machine.KindOf(command) == machine.Ping && c.Parse(command) == nil && c.ID == cue
+func holdsCue(b *wire.Batch, cue command.ID) bool {
+	return cue != command.ID{} && slices.ContainsFunc(b.Commands, func(cmd []byte) bool {
+		var c command.Command
+		return command.KindOf(cmd) == command.KindPing && c.Parse(cmd) == nil && c.ID == cue
 	})
 }
 
@@ -53,7 +53,7 @@ func (r *rehearsal) released(b *Batch) {
 	switch b.scene = nil; {
 	case scene == nil:
 	case scene.Cue == r.cue:
-		r.cue = machine.ID{}
+		r.cue = command.ID{}
 		r.audience.Show(scene)
 	default:
 		scene.Close()

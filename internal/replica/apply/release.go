@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/attest"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -81,7 +82,7 @@ func (a *Applier) Checkpoint(index uint64) (_ machine.Checkpoint, ok bool) {
 }
 
 // Catalog returns that of Shown, or nil. Any goroutine may call it.
-func (a *Applier) Catalog() *machine.Catalog { return a.catalog.Load() }
+func (a *Applier) Catalog() *lifecycle.Catalog { return a.catalog.Load() }
 
 // Index returns that of the last command in Shown. Any goroutine may call it.
 func (a *Applier) Index() uint64 { return a.index.Load() }

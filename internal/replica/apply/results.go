@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/recent"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -39,9 +40,9 @@ func (r *Results) keepCommands(commands [][]byte) {
 	for i, end := range r.ends {
 		p := &r.Parcels[i]
 		logged := commands[end-len(p.Receipts) : end]
-		p.Commands = wire.AppendSized(nil, machine.WithEarliestStamp(logged[0])) // the intake's own
-		for _, command := range logged[1:] {
-			p.Commands = wire.AppendSized(p.Commands, machine.WithoutStamps(command))
+		p.Commands = wire.AppendSized(nil, command.WithEarliestStamp(logged[0])) // the intake's own
+		for _, cmd := range logged[1:] {
+			p.Commands = wire.AppendSized(p.Commands, command.WithoutStamps(cmd))
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 // A leader must remember every boot whose parcels it has taken in its term, and hands over when it has mostBoots.
@@ -27,13 +27,13 @@ type way [sha256.Size]byte
 type allowances map[way]*rate.Limiter
 
 // waysOf takes a parcel's first command, and the member that sent it, or 0 if that is a voter.
-func waysOf(learner int, command []byte) (ways []way) {
+func waysOf(learner int, cmd []byte) (ways []way) {
 	var last way
 	if learner != 0 {
 		last[0] = byte(learner)
 		ways = append(ways, last)
 	}
-	for observer := range machine.Stamps(command) {
+	for observer := range command.Stamps(cmd) {
 		if len(ways) == len(bootsByDepth) {
 			break
 		}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 )
 
 func TestEachWayHasAnAllowanceOfBootsThatRefills(t *testing.T) {
@@ -27,11 +27,11 @@ func TestEachWayHasAnAllowanceOfBootsThatRefills(t *testing.T) {
 		{0, 9, []string{"top"}, 3072},
 		{time.Minute, 0, []string{"top", "middle", "thief"}, 11},
 	} {
-		var command []byte
+		var cmd []byte
 		for _, name := range step.stamps {
-			command = machine.AppendStamp(command, name)
+			cmd = command.AppendStamp(cmd, name)
 		}
-		ways, taken := waysOf(step.learner, append(command, byte(machine.Ping))), 0
+		ways, taken := waysOf(step.learner, append(cmd, byte(command.KindPing))), 0
 		for taken < mostBoots && a.spend(ways, step.at) {
 			taken++
 		}
@@ -43,10 +43,10 @@ func TestEachWayHasAnAllowanceOfBootsThatRefills(t *testing.T) {
 
 // When a voter is lost, whole branches hang for some seconds far down the tree, just as all boots are new to the next leader.
 func TestAThousandObserversMayComeByAnyOneWay(t *testing.T) {
-	var command []byte
+	var cmd []byte
 	for depth := range 8 {
-		command = machine.AppendStamp(command, fmt.Sprint("observer ", depth))
-		a, ways := allowances{}, waysOf(0, command)
+		cmd = command.AppendStamp(cmd, fmt.Sprint("observer ", depth))
+		a, ways := allowances{}, waysOf(0, cmd)
 		for boot := range 1000 {
 			if !a.spend(ways, 0) {
 				t.Fatalf("only %d boots were taken at depth %d", boot, depth)
@@ -56,11 +56,11 @@ func TestAThousandObserversMayComeByAnyOneWay(t *testing.T) {
 }
 
 func TestAnObserverMayRestartEvery15SecondsForEver(t *testing.T) {
-	var command []byte
+	var cmd []byte
 	for _, name := range []string{"top", "upper", "lower", "restarting"} {
-		command = machine.AppendStamp(command, name)
+		cmd = command.AppendStamp(cmd, name)
 	}
-	a, ways := allowances{}, waysOf(0, command)
+	a, ways := allowances{}, waysOf(0, cmd)
 	for boot := range mostBoots {
 		if !a.spend(ways, time.Duration(boot)*15*time.Second) {
 			t.Fatalf("only %d boots were taken", boot)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/loop"
 	"example.com/rulebook/internal/replica/wire"
@@ -44,7 +45,7 @@ func TestALeaderSealsNothingThatALaterTermDecided(t *testing.T) {
 				released.Decided++
 			}
 			if commands {
-				q.AddOwn(1, (&machine.Command{Kind: machine.Ping}).Append(nil))
+				q.AddOwn(1, command.Encode(command.Ping{}))
 			}
 			before := raft.Last()
 			q.Order(time.Second, Pace{Window: 10}, released)
@@ -80,7 +81,7 @@ func TestAfterAnElectionTheOldestCommandsGoFirst(t *testing.T) {
 	route := &recorder{term: 2}
 	in := NewIntake(loop.New(nil, nil, 0), route, "a1", 1, nil)
 	admit := func(executedTerm uint64) {
-		in.Admit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {})
+		in.Admit(command.Encode(command.Ping{}), func(machine.Receipt, error) {})
 		in.Forward(0, 0, executedTerm)
 	}
 	admit(2)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/loop"
 )
 
@@ -19,7 +20,7 @@ func (s stopped) Elapsed() time.Duration { return s.at }
 func TestATimelineDividesAWaitAmongTheStages(t *testing.T) {
 	route := &recorder{term: 2}
 	in := NewIntake(loop.New(stopped{at: 101}, nil, 0), route, "a1", 1, nil)
-	b := Alone((&machine.Command{Kind: machine.Call}).Append(nil), func(machine.Receipt, error) {})
+	b := Alone(command.Encode(command.Call{}), func(machine.Receipt, error) {})
 	b.Timeline = &Timeline{Arrived: 100}
 	in.AdmitAll(b)
 	in.Forward(103, 0, 2)

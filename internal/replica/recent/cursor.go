@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"example.com/rulebook/api/feed"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/wire"
 )
 
@@ -28,7 +28,7 @@ type Cursor struct {
 // Read passes on the next writes that the filter chooses, up to a released index and from one block at most,
 // until take reports false. A write is valid until take returns, and the bytes in it until the next Read. The catalog must
 // be as new as that index. The error is a *Gone.
-func (c *Cursor) Read(released uint64, catalog *machine.Catalog, take func(*feed.Write) (more bool)) (err error) {
+func (c *Cursor) Read(released uint64, catalog *lifecycle.Catalog, take func(*feed.Write) (more bool)) (err error) {
 	var after, through uint64
 	if c.block, after, through, err = c.Window.copyBlock(c.block[:0], c.After); err != nil {
 		return err

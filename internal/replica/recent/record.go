@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/wire"
 )
 
@@ -127,7 +128,7 @@ func (r *record) next(from *wire.Reader) {
 var outcomes = [...]feed.Outcome{machine.OK: feed.OK, machine.Declined: feed.Declined, machine.Failed: feed.Failed}
 
 // fill makes a write of the record. It allocates only for a caller or a reason that w does not already have.
-func (r *record) fill(w *feed.Write, catalog *machine.Catalog) {
+func (r *record) fill(w *feed.Write, catalog *lifecycle.Catalog) {
 	if r.outcome == noCall {
 		*w = feed.Write{Index: r.index, Time: time.Unix(0, r.time).UTC()}
 	} else {
@@ -136,7 +137,7 @@ func (r *record) fill(w *feed.Write, catalog *machine.Catalog) {
 	r.decoder.fill(w, r.log, catalog)
 }
 
-func (r *record) fillCall(w *feed.Write, catalog *machine.Catalog) {
+func (r *record) fillCall(w *feed.Write, catalog *lifecycle.Catalog) {
 	method := &catalog.Versions[r.version-1].Description.Methods[r.method]
 	w.Index, w.Version, w.Time, w.Method, w.Keys = r.index, r.version, time.Unix(0, r.time).UTC(), method.Name, r.keys
 	w.Outcome, w.Args, w.Reply = outcomes[r.outcome], feed.Value{Type: method.Args, Wire: r.args}, feed.Value{}

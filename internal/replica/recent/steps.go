@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"example.com/rulebook/api/feed"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -26,7 +26,7 @@ type stepCode struct {
 }
 
 // fill completes a write that has its version.
-func (d *logDecoder) fill(w *feed.Write, log entry.Log, catalog *machine.Catalog) {
+func (d *logDecoder) fill(w *feed.Write, log entry.Log, catalog *lifecycle.Catalog) {
 	w.Steps, w.Events, d.steps, d.events = nil, nil, d.steps[:0], d.events[:0]
 	for s := range log.Steps() {
 		d.steps = append(d.steps, d.step(&s, catalog.Versions[s.Version-1].Description))

@@ -10,6 +10,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -55,11 +56,11 @@ func newCarriers(t testing.TB, workers ...int) (all []*carrier) {
 func (c *carrier) call(method, format string, args ...any) []byte {
 	wire, err := c.Catalog().Active().Description.Find(method).Args.FromJSON(nil, fmt.Appendf(nil, format, args...))
 	c.check(err)
-	return (&machine.Command{Kind: machine.Call, By: "shop", Method: method, Args: wire}).Append(nil)
+	return (&command.Command{By: "shop", Body: command.Call{Method: method, Args: wire}}).Append(nil)
 }
 
 func wake(key string) []byte {
-	return (&machine.Command{Kind: machine.Wake, Key: []byte(key)}).Append(nil)
+	return command.Encode(command.Wake{Key: []byte(key)})
 }
 
 func (c *carrier) apply(commands ...[]byte) {
@@ -82,8 +83,8 @@ func (c *carrier) read(after uint64, take func(line []byte)) {
 func (c *carrier) randomBatch(random *rand.Rand) (commands [][]byte) {
 	for range 1 + random.IntN(100) {
 		key := fmt.Sprint("k", random.IntN(60))
-		job := machine.Command{Kind: machine.Job, Name: "goodwill", JobID: key}
-		sweep := machine.Command{Kind: machine.Sweep, Records: 20}
+		job := command.Command{Body: command.Job{Name: "goodwill", JobID: key}}
+		sweep := command.Command{Body: command.Sweep{Records: 20}}
 		choices := [][]byte{
 			c.call("open", `{"account": %q, "region": %q, "in": %d}`, key, []string{"north", "north", "atlantis"}[random.IntN(3)], random.IntN(3)),
 			c.call("pay", `{"account": %q, "amount": 55}`, key), c.call("balance", `{"account": %q}`, key), wake(key),

@@ -13,15 +13,16 @@ import (
 
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/schema"
 )
 
 // The simulator reads the windows of real replicas through every fault. These tests fill more blocks than it does.
 
-var catalog = func() *machine.Catalog {
+var catalog = func() *lifecycle.Catalog {
 	d := &schema.Description{Methods: []schema.Method{{Name: "charge"}, {Name: "transfer"}}}
-	return &machine.Catalog{Versions: []machine.Version{{Description: d}, {Description: d}}}
+	return &lifecycle.Catalog{Versions: []lifecycle.Version{{Description: d}, {Description: d}}}
 }()
 
 // written is a write as the machine has it.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -56,7 +56,7 @@ func (k *Keeper) Space() status.Disk {
 
 // weighed is what a catalog took, when a snapshot was the last to have packed its modules.
 type weighed struct {
-	catalog  *machine.Catalog
+	catalog  *lifecycle.Catalog
 	snapshot uint64
 	bytes    int64
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/order"
 )
 
@@ -36,7 +37,7 @@ func (s *Sweeper) Step(admit func([]byte, order.Done), now time.Duration, rate f
 	if now < s.steppedAt+gap {
 		return s.steppedAt + gap - now
 	}
-	step := machine.Command{Kind: machine.Sweep, Records: uint32(rate * min(now-s.steppedAt, mostOwed*gap).Seconds())}
+	step := command.Command{Body: command.Sweep{Records: uint32(rate * min(now-s.steppedAt, mostOwed*gap).Seconds())}}
 	s.steppedAt, s.steps = now, s.steps+1
 	admit(step.Append(nil), func(machine.Receipt, error) { s.steps-- })
 	return gap

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/order"
 )
 
@@ -14,11 +15,11 @@ const batchGap = 2 * time.Millisecond
 // stepsOf returns the records that each step of one second asks for, but the first.
 func stepsOf(t *testing.T, rate float64, answered bool) (steps []int) {
 	admit := func(encoded []byte, done order.Done) {
-		var step machine.Command
+		var step command.Command
 		if err := step.Parse(encoded); err != nil {
 			t.Fatal(err)
 		}
-		steps = append(steps, int(step.Records))
+		steps = append(steps, int(step.Body.(command.Sweep).Records))
 		if answered {
 			done(machine.Receipt{}, nil)
 		}

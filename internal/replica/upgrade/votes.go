@@ -7,6 +7,8 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -16,7 +18,7 @@ const observersGraceTicks = 1000
 
 // vote is this host's word on a module. It is logged if that is staged.
 type vote struct {
-	machine.Vote
+	lifecycle.Vote
 	sending bool
 	castAt  int // tick
 	level   int // the format level that it is for; a refusal may not hold at another
@@ -24,11 +26,11 @@ type vote struct {
 
 // cast takes the reason why the module should not become a version here, or nil.
 func (v *vote) cast(flaw error, level, now int) {
-	word := machine.Vote{Ready: true}
+	word := lifecycle.Vote{Ready: true}
 	if refusal, ok := errors.AsType[*sandbox.Refusal](flaw); ok {
-		word = machine.Vote{Refusal: cmp.Or(refusal.Reason, "no reason given")}
+		word = lifecycle.Vote{Refusal: cmp.Or(refusal.Reason, "no reason given")}
 	} else if flaw != nil {
-		word = machine.Vote{Refusal: flaw.Error(), Incapable: true}
+		word = lifecycle.Vote{Refusal: flaw.Error(), Incapable: true}
 	}
 	if word != v.Vote {
 		v.castAt = now
@@ -39,13 +41,13 @@ func (v *vote) cast(flaw error, level, now int) {
 func (v *vote) holdsAt(level int) bool { return v.Ready || v.Cast() && v.level == level }
 
 // undecided reports whether this host owes its word on a staged module.
-func (c *Compiler) undecided(staged machine.Module) bool {
+func (c *Compiler) undecided(staged lifecycle.Module) bool {
 	catalog := c.head.catalog
 	return !c.of(staged.Hash).holdsAt(catalog.Level) && !c.hasRefused(catalog.Find(staged.Hash).Votes)
 }
 
 // hasRefused reports whether this voter has logged that a module is at fault.
-func (c *Compiler) hasRefused(votes []machine.Vote) bool {
+func (c *Compiler) hasRefused(votes []lifecycle.Vote) bool {
 	return c.Self != 0 && c.Self <= len(votes) && votes[c.Self-1].Cast() && !votes[c.Self-1].Ready && !votes[c.Self-1].Incapable
 }
 
@@ -59,7 +61,7 @@ func (c *Compiler) Incapable(ticks int) bool {
 	if catalog == nil {
 		return false
 	}
-	return slices.ContainsFunc(catalog.Staged, func(s machine.Staged) bool {
+	return slices.ContainsFunc(catalog.Staged, func(s lifecycle.Staged) bool {
 		m := c.modules[s.Module]
 		return m != nil && m.Incapable && c.Loop.Ticks()-m.castAt >= ticks && catalog.MayGetMajority(s.Votes)
 	})
@@ -79,12 +81,12 @@ func (c *Compiler) Vote() {
 			return
 		}
 		m, logged := c.of(s.Module), s.Votes[c.Self-1]
-		decided, withdrawn := m.holdsAt(catalog.Level), logged == machine.Withdrawn
+		decided, withdrawn := m.holdsAt(catalog.Level), logged == lifecycle.Withdrawn
 		outdated := logged.Ready && !m.tried || logged.Incapable && !withdrawn
 		switch {
 		case m.sending || !s.Complete:
 		case !decided && outdated:
-			c.send(s.Module, &m.vote, machine.Withdrawn)
+			c.send(s.Module, &m.vote, lifecycle.Withdrawn)
 		case !decided || logged.Cast() && logged.Ready == m.Ready && !withdrawn:
 		case !c.ChildrenBusy() || c.Loop.Ticks()-m.castAt >= observersGraceTicks:
 			c.send(s.Module, &m.vote, m.Vote)
@@ -92,8 +94,8 @@ func (c *Compiler) Vote() {
 	}
 }
 
-func (c *Compiler) send(module protocol.Hash, v *vote, word machine.Vote) {
+func (c *Compiler) send(module protocol.Hash, v *vote, word lifecycle.Vote) {
 	v.sending = true
-	ready := machine.Command{Kind: machine.Ready, Module: module, Voter: uint8(c.Self), Refusal: word.Refusal, Incapable: word.Incapable}
+	ready := command.Command{Body: command.Ready{Module: module, Voter: uint8(c.Self), Refusal: word.Refusal, Incapable: word.Incapable}}
 	c.Intake.Admit(ready.Append(nil), func(machine.Receipt, error) { v.sending = false })
 }

@@ -5,6 +5,8 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/loop"
 	"example.com/rulebook/internal/replica/order"
@@ -72,7 +74,7 @@ type setting struct {
 	passing, passPaused bool
 }
 
-func settingOf(term uint64, c *machine.Catalog) setting {
+func settingOf(term uint64, c *lifecycle.Catalog) setting {
 	return setting{term, len(c.Versions), c.Level, c.Limits.StateBytes, c.Ceiling.Records, c.Migration != nil, c.Migration != nil && c.Migration.Paused}
 }
 
@@ -114,7 +116,7 @@ func (w *Waker) follow(s setting) {
 }
 
 // watchOldest notices that the entry which is longest overdue has been offered, and has not moved on.
-func (w *Waker) watchOldest(c *machine.Contents) {
+func (w *Waker) watchOldest(c *lifecycle.Contents) {
 	switch {
 	case c.Earliest != w.oldest:
 		w.oldest, w.oldestSince, w.rest = c.Earliest, w.now, firstRest
@@ -161,7 +163,7 @@ func (w *Waker) order(rate, yield float64, batchGap time.Duration) (wait time.Du
 	n := min(len(w.keys), max(int(rate*batchGap.Seconds()), 1))
 	var commands, encoded []byte
 	for _, key := range w.keys[:n] {
-		wake := machine.Command{Kind: machine.Wake, Key: key}
+		wake := command.Command{Body: command.Wake{Key: key}}
 		encoded = wake.Append(encoded[:0])
 		commands = wire.AppendSized(commands, encoded)
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 )
 
 // attendedFor outlasts the pauses between the requests of an upgrade's client, and between a page's surveys.
@@ -52,7 +52,7 @@ func (a *Attendance) Rehearse(module protocol.Hash) (end func()) {
 }
 
 // Describe returns nil unless a client is busy with a staged module. The catalog may be nil.
-func (a *Attendance) Describe(catalog *machine.Catalog) *Preparation {
+func (a *Attendance) Describe(catalog *lifecycle.Catalog) *Preparation {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if catalog == nil || !a.rehearsing && time.Now().After(a.until) {

@@ -18,7 +18,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/node"
 	_ "example.com/rulebook/internal/proof/cache"
 	"example.com/rulebook/internal/release"
@@ -110,7 +110,7 @@ func start(t testing.TB, level int, secure bool, memory map[string]int64, sites 
 	c.File, err = cluster.New(entries)
 	must(t, err)
 	must(t, cluster.Init(c.Dir, c.File))
-	must(t, node.CreateDisks(c.Dir, c.File, Module(t, "v1"), machine.Limits{}, level))
+	must(t, node.CreateDisks(c.Dir, c.File, Module(t, "v1"), settings.Limits{}, level))
 
 	log := slog.New(slog.DiscardHandler)
 	for i, r := range c.Replicas {

@@ -10,6 +10,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/server"
@@ -69,7 +70,7 @@ func (m *Manual) Now() time.Time {
 }
 
 // Catalog returns that of m's own machine.
-func (m *Manual) Catalog() *machine.Catalog {
+func (m *Manual) Catalog() *lifecycle.Catalog {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.machine.Catalog()

@@ -17,6 +17,8 @@ import (
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/proof/drill/figures"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/workload"
@@ -74,7 +76,7 @@ var rate = flag.Float64("rate", 500_000, "commands a second that BenchmarkOffer 
 type instant struct {
 	server.Backend // for what calls do not use
 	index          atomic.Uint64
-	catalog        *machine.Catalog
+	catalog        *lifecycle.Catalog
 }
 
 func (b *instant) Submit(_ []byte, done func(machine.Receipt, error)) {
@@ -83,11 +85,11 @@ func (b *instant) Submit(_ []byte, done func(machine.Receipt, error)) {
 
 func (b *instant) SubmitAll(calls order.Bundle) { servertest.OneByOne(calls, b.Submit) }
 
-func (b *instant) History() string           { return "" }
-func (b *instant) Index() uint64             { return b.index.Load() }
-func (b *instant) Now() time.Time            { return time.Now() }
-func (b *instant) Catalog() *machine.Catalog { return b.catalog }
-func (b *instant) Status() status.Status     { return status.Status{State: status.Serving} }
+func (b *instant) History() string             { return "" }
+func (b *instant) Index() uint64               { return b.index.Load() }
+func (b *instant) Now() time.Time              { return time.Now() }
+func (b *instant) Catalog() *lifecycle.Catalog { return b.catalog }
+func (b *instant) Status() status.Status       { return status.Status{State: status.Serving} }
 
 func serveInstantly(b *testing.B) client.Config {
 	module, err := build.Module(b.Context(), "../../../../examples/lanterna/v1")
@@ -103,9 +105,9 @@ func serveInstantly(b *testing.B) client.Config {
 	must(b, cluster.Init(dir, file))
 	credentials, err := cluster.LoadCredentials(filepath.Join(dir, "a1"))
 	must(b, err)
-	catalog := &machine.Catalog{
-		Versions: []machine.Version{{Number: 1, First: 1, Description: program.Description()}},
-		Limits:   machine.Limits{ArgsBytes: 1 << 10, LongLife: int64(time.Hour)},
+	catalog := &lifecycle.Catalog{
+		Versions: []lifecycle.Version{{Number: 1, First: 1, Description: program.Description()}},
+		Settings: settings.Settings{Limits: settings.Limits{ArgsBytes: 1 << 10, LongLife: int64(time.Hour)}},
 	}
 	s := server.New(server.Config{Backend: &instant{catalog: catalog}, Credentials: credentials, Log: slog.New(slog.DiscardHandler)})
 	go s.Serve(listener)
