@@ -45,7 +45,9 @@ func (f unsignedFlag) checkerFor(t *target, out *output) archiveChecker {
 	if f.AllowUnsigned || t.Credentials == "" {
 		return archiveChecker{}
 	}
-	config, err := t.listed()
+	reader := *t
+	reader.conflict = nil // It acts on no cluster, so a dev cluster in this folder is no reason to check less.
+	config, err := reader.listed()
 	if err != nil {
 		out.say("Warning: no signature of an archive is checked: %v", err)
 		return archiveChecker{}

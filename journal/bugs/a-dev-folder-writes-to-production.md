@@ -8,3 +8,5 @@
 `RULEBOOK_ADDR` without credentials can lead only to another dev cluster, and 1.4.0 advised setting it, so that is refused only while the folder's own cluster runs. The check costs one read of a small file for each command.
 
 **Test.** `dev-beside-production.txtar`.
+
+**Since.** In such a folder, `export --from` took the refusal for credentials that could not be read. It said that nothing was done, and went on with no signature checked. It now checks them, as `verify` does.
