@@ -21,3 +21,6 @@ With three real voters under load, each limited to 12 MiB beyond its size for ab
 In two other tries, in which the limit was lower or a compilation was under way, two of the three ended that way before any met the shortage.
 
 **Tests.** `TestATurnThatFindsNoMemoryRunsAgainWithTheSameResults` refuses a quarter of all loads, and compares the machine with a sound one. `TestVotersGoOnByThemselvesAfterAShortageOfMemory` refuses all voters at once.
+
+A later trial, by a model that did not write the fix, never reached the shortage on real processes. It lowered the limit around upgrades, rollbacks and restarts, to anything from 300 MiB below a voter's size to 60 MiB above.
+Voters either went on unharmed, or ended because Go could get no memory, which happened 58 times. Each served again once it was restarted, and no answer was lost or wrong. So under such a limit, the supervisor is the usual way back.
