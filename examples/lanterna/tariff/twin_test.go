@@ -115,13 +115,19 @@ func (w *twin) call(args model.Args) {
 		w.ledger.Caller = oneOf(w, "network", "network-2")
 	}
 	ran := w.book.CallAs(w.ledger.Caller, args.Method(), args)
-	got := model.Answer{Outcome: ran.Outcome, Reason: ran.Reason, Reply: model.NewReply(args.Method(), w.ledger.Version())}
-	ran.Reply.Decode(got.Reply)
+	got := answerOf(ran, args, w.ledger.Version())
 	if want := w.ledger.Apply(w.book.Now(), args); !got.Equal(want) {
 		w.Fatalf("%s %+v got\n%v, and the model says\n%v", args.Method(), args, got, want)
 	}
 	w.seen[args.Method()+" "+ran.Outcome] = true
 	w.seen[args.Method()+" "+ran.Reason] = true
+}
+
+// answerOf puts the rules' answer in the model's terms.
+func answerOf(ran sdktest.Answer, args model.Args, version model.Version) model.Answer {
+	got := model.Answer{Outcome: ran.Outcome, Reason: ran.Reason, Reply: model.NewReply(args.Method(), version)}
+	ran.Reply.Decode(got.Reply)
+	return got
 }
 
 func (w *twin) job(job model.Job) {
