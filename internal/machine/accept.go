@@ -11,8 +11,8 @@ import (
 //
 //  1. Only accept changes the state for a call, a wake or a ping, and it takes the drafts in order, on one goroutine.
 //     So when it comes to a draft, the state is what the commands before it have left.
-//  2. A draft is a pure function of its command, the block's upgrades and its standpoint's answers. A block ends as soon
-//     as another version is active or due, and no other change that a call can make to the upgrades alters a draft.
+//  2. A draft is a pure function of its command, the block's catalog and its standpoint's answers. A block ends as soon
+//     as another version is active or due, and no other change that a call can make to the catalog alters a draft.
 //  3. For each answer that was guessed, suspect checks whether the state now gives the same. If all do, deciding
 //     again would make the same draft. Otherwise the command gets a turn, in which it is decided on the state itself.
 //

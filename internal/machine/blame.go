@@ -17,16 +17,12 @@ const trustedCaller outcomes.Caller = 0
 // callerOf returns what the counts know a name by.
 func (w *worker) callerOf(name []byte) outcomes.Caller {
 	if !release.ProbationJudgesCallers.At(w.catalog.Level) {
-		return hashCaller(name, w.seed)
+		return outcomes.CallerOf(name, w.seed)
 	}
 	if stem := w.catalog.StemOf(name); !w.catalog.Trusts(stem) {
-		return hashCaller(stem, w.seed)
+		return outcomes.CallerOf(stem, w.seed)
 	}
 	return trustedCaller
-}
-
-func hashCaller(name []byte, seed uint64) outcomes.Caller {
-	return max(outcomes.Caller(table.Hash(name, seed).Lo), 1)
 }
 
 // counted returns a call that ran, as a count of one.

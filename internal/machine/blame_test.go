@@ -209,7 +209,7 @@ func TestAProbationBeginsAgainAtTheRaise(t *testing.T) {
 		before + "p1, raise, a/b pays 40":                                                 "failed, back to 1",
 	} {
 		l := startTill(t, 5)
-		if l.play(script); l.trail() != want || l.shadow.of != 0 {
+		if l.play(script); l.trail() != want || l.shadow.Of != 0 {
 			t.Errorf("%s: got %s, want %s", script, l.trail(), want)
 		}
 		l.replayRoughly(1)

@@ -9,7 +9,7 @@ import (
 // A standpoint tells a decision all that depends on the commands before it in its block.
 // Ahead of the command's turn it guesses (type ahead), and in that turn it knows (type inTurn).
 //
-// Whatever else a decision reads is fixed for the block: the command, its index and time, and the worker's upgrades.
+// Whatever else a decision reads is fixed for the block: the command, its index and time, and the worker's catalog.
 // So a new kind of state needs a method here, a check in suspect, and a step in accept.
 type standpoint interface {
 	// firstCopy returns the receipt that is kept under a draft's id.

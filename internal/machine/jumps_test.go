@@ -112,7 +112,7 @@ func TestAJumpIsTheSameHoweverItIsRun(t *testing.T) {
 
 func TestTheCountsOfMethodsAreInTheDigest(t *testing.T) {
 	for level, change := range map[int]func(*Machine){
-		5:               func(m *Machine) { m.methods.recent[0].Declined++ },
+		5:               func(m *Machine) { m.methods.Recent[0].Declined++ },
 		release.Highest: func(m *Machine) { m.counts.Recent[0][3].Declined++ },
 	} {
 		m := startAt(t, level)

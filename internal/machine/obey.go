@@ -21,7 +21,7 @@ func (m *Machine) administer(d *draft) error {
 	before := m.catalog
 	m.catalog = before.WithLateness(m.time)
 	err := d.receipt.answer(m.obey(d.Command(), d))
-	if err == nil && m.shadow.of != 0 && before.Migration == nil && m.catalog.Migration != nil {
+	if err == nil && m.shadow.Of != 0 && before.Migration == nil && m.catalog.Migration != nil {
 		err = m.shadowThroughPass()
 	}
 	if err != nil {
@@ -97,7 +97,7 @@ func (m *Machine) obey(cmd command.Command, d *draft) (err error) {
 // turn tells the catalog about the rest of the state, before the command at the next index.
 func (m *Machine) turn() lifecycle.Turn {
 	counted := m.tally
-	counted.Calls -= min(m.shadow.questions, counted.Calls) // Those prove nothing, since they have no answer.
+	counted.Calls -= min(m.shadow.Questions, counted.Calls) // Those prove nothing, since they have no answer.
 	return lifecycle.Turn{
 		Index: m.index + 1, Time: m.time, Entries: m.table.Len(), Unconverted: m.unconverted(),
 		Counted: counted, Discounted: m.discounted(), Load: m.load,
@@ -142,7 +142,7 @@ func (m *Machine) trust(name string) error {
 	if err != nil || len(s.Trusted) == len(m.catalog.Trusted) {
 		return err
 	}
-	m.counts.Trust(hashCaller(s.StemOf([]byte(name)), m.seed))
+	m.counts.Trust(outcomes.CallerOf(s.StemOf([]byte(name)), m.seed))
 	return m.configure(s, nil)
 }
 
@@ -176,7 +176,7 @@ func (m *Machine) raiseLevel(level int) error {
 		m.leaveLevel5()
 	}
 	if m.tally.Calls == 0 { // Otherwise any row may be spoilt, so the probation keeps the terms under which it began.
-		m.castShadow()
+		m.shadow = m.shadow.Cast(m.catalog)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package machine
 import (
 	"math"
 
+	"example.com/rulebook/internal/machine/level5"
 	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
@@ -39,9 +40,9 @@ func (w *worker) runUnder(r *runner, version uint32, o *order, entries store) (O
 	}
 	w.tx.bind(version)
 	records := sandbox.Records(&w.tx)
-	if castsShadows(w.catalog.Level) {
-		w.reads = readNoter{&w.tx, map[string]tableSet{}}
-		records = &w.reads
+	if level5.CastsShadows(w.catalog.Level) {
+		w.level5.reads = readNoter{&w.tx, map[string]level5.TableSet{}}
+		records = &w.level5.reads
 	}
 	result, err := r.instance.Call(position, o.By, o.Args, o.time, records)
 	w.tx.bind(w.catalog.Active().Number)

@@ -51,8 +51,8 @@ func secondOpinionsLeaveNoTrace(t *testing.T, level int) {
 		play(pay(), pay(), "wake "+asking.key(), pay(), fmt.Sprint("arm ", asking.key(), " once=", asking.now/second+9), pay())
 	}
 	position, _ := asking.m.Catalog().Active().Description.Method("pay")
-	if level == 5 && asking.m.methods.trials[position].Inquiry.After == 0 {
-		t.Errorf("no inquiry has ended: %+v", asking.m.methods.trials[position])
+	if level == 5 && asking.m.methods.Trials[position].Inquiry.After == 0 {
+		t.Errorf("no inquiry has ended: %+v", asking.m.methods.Trials[position])
 	}
 	if level > 5 {
 		if now := asking.m.counts.Probation.Methods[position].Now.Total(); now.Declined < max(now.Calls/2, 64) {

@@ -30,7 +30,7 @@ import (
 //  5. A step is marked as done in the entry that it writes: its timer is unset, or the stamp rises. It is published in the
 //     log of the command that stores that entry. If the entry is not stored, nothing is published, and the step runs again.
 //
-// A repair is the one exception, by design: it replaces the code of the steps that are outstanding. places.go has that rule.
+// A repair is the one exception, by design: it replaces the code of the steps that are outstanding. lifecycle/places.go has that rule.
 
 // These bound the steps of one call, or of one entry in a sweep. Changing them changes results.
 const (

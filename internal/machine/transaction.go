@@ -117,7 +117,7 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 	}
 	logged := len(w.log)
 	r.settlement, err = w.settle(&r.Entry, &stored, tx.catalog.Now(tx.time))
-	r.size = quotaBytes(key, len(stored.Value)-int(r.noteBytes))
+	r.size = settings.QuotaBytes(key, len(stored.Value)-int(r.noteBytes))
 	if err != nil || !r.changed {
 		return err
 	}
@@ -135,17 +135,12 @@ func (tx *transaction) read(key []byte, r *touched) (err error) {
 	return nil
 }
 
-// quotaBytes returns what a stored entry counts against Limits.StateBytes.
-func quotaBytes(key []byte, valueBytes int) int64 {
-	return int64(len(key)+valueBytes) + settings.RecordOverhead
-}
-
 // quotaBytes leaves out the notes that timers wait. So a timer can fail however full the state is, and setting it again makes no room.
 func (r *touched) quotaBytes() int64 {
 	if r.Empty() {
 		return 0
 	}
-	return quotaBytes(r.key, r.Size()-r.NoteBytes())
+	return settings.QuotaBytes(r.key, r.Size()-r.NoteBytes())
 }
 
 // open ends a call that needs an entry with steps still outstanding.

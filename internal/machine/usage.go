@@ -65,6 +65,6 @@ func (m *Machine) Usage() Usage {
 		ReceiptBytes:     m.receipts.Bytes(kept.Short) + long,
 		LongReceiptBytes: long,
 		Probation:        m.tally,
-		ShadowBytes:      m.shadow.bytes,
+		ShadowBytes:      m.shadow.Bytes,
 	}
 }

@@ -103,7 +103,7 @@ func (d *Decoder) Sum() table.Sum {
 	return table.Sum{}
 }
 
-// An Encoder writes the fields that a Decoder reads.
+// An Encoder writes the fields that a Decoder reads, by methods of the same names.
 type Encoder []byte
 
 func (e *Encoder) Uint64(v uint64)      { *e = binary.AppendUvarint(*e, v) }

@@ -10,8 +10,8 @@ import (
 	"example.com/rulebook/internal/release"
 )
 
-// When a repair is rolled back, the steps that it took over have no code to trust: its own is being dropped, and the
-// code before needed repair. Those that are still outstanding are held until another repair, and their keys are stuck.
+// When a repair is rolled back, the steps that it took over have no code that can be trusted. The repair's code has just been
+// withdrawn, and the code before it was faulty. So the steps that are still outstanding are held until another repair, and their keys are stuck.
 
 // dropsRepair reports whether a return to a version of the active layout leaves the running pass with no code to trust.
 func (c *Catalog) dropsRepair(v *Version) bool {
@@ -28,7 +28,8 @@ func (c *Catalog) dropsRepair(v *Version) bool {
 // DroppedRepair says why RepairNeeded is set.
 func (c *Catalog) DroppedRepair() string {
 	fate := "was rolled back"
-	if slices.ContainsFunc(c.Versions[c.Migration.Version:], func(v Version) bool { return v.Why == protocol.ByProbation && v.Restores < c.Migration.Version }) {
+	undidIt := func(v Version) bool { return v.Why == protocol.ByProbation && v.Restores < c.Migration.Version }
+	if slices.ContainsFunc(c.Versions[c.Migration.Version:], undidIt) {
 		fate = "failed its probation"
 	}
 	return fmt.Sprintf("the repair in version %d %s", c.Migration.Version, fate)

@@ -119,7 +119,7 @@ func (c *Catalog) DescribePass() string {
 func (c *Catalog) DescribeJob(j *JobRun) status.Job {
 	d := c.Versions[j.Version-1].Description
 	position, _ := d.Job(j.Name)
-	args, _ := d.Jobs[position].Args.ToJSON(nil, j.Args) // startJob has checked them
+	args, _ := d.Jobs[position].Args.ToJSON(nil, j.Args) // WithJob has checked them
 	job := status.Job{
 		ID: j.ID, Name: j.Name, Args: args, By: j.By, Version: j.Version, Index: j.Index, StartedAt: time.Unix(0, j.StartedAt).UTC(),
 		State: status.JobDone, Stopped: j.Stopped, Retry: j.Retry, Total: j.Total, Done: j.Total, Failed: j.Failed,

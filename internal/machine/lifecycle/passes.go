@@ -24,7 +24,7 @@ type Migration struct {
 	AwaitsRoom bool
 
 	Tables  []uint8 // the ids of those that it converts
-	KeepOld bool    // an entry with no room for its old rows is stuck; after a repair without this, it goes on without them
+	KeepOld bool    // an entry is stuck if its old rows do not fit; a repair may clear this, and such entries then lose them
 	Dropped uint8   // the id of the table that it removes
 	Failed  uint64  // rows for which its job has failed
 

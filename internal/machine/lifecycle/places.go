@@ -15,7 +15,7 @@ import (
 // or that its version lacks, falls due again with the next version. The code is that of the place's version, or else
 // of the latest repair since then that can read the entry. Migration.Version names the code of a pass.
 //
-// At level 4 a repair also moves every outstanding step to its own version, where a raise leaves it.
+// At level 4 a repair also moves every outstanding step to the repair's own version. Those steps stay there after the level is raised.
 
 // An Instant is a place in the order of an entry's steps and calls.
 type Instant struct {

@@ -1,8 +1,6 @@
 package lifecycle
 
 import (
-	"slices"
-
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/release"
 )
@@ -47,21 +45,21 @@ func (c *Catalog) provenRepeat(later *Version) *Version {
 }
 
 // Unproven reports whether a version has yet to pass its probation.
-// That runs, or would begin again if a later probation brought its rules back.
+// Its probation is then still running, or would begin again if a later probation brought its rules back.
 func (c *Catalog) Unproven(v *Version) bool {
 	return v.Probation.Verdict == protocol.ProbationRunning || c.unproven(v)
 }
 
 // unproven reports whether a version's probation was cut short, and too few calls have run since to have completed it.
-// Rules that failed theirs and stayed, though the rules before could have returned, are unproven too,
-// until they pass one or an operator accepts them.
+// Rules that failed their probation and stayed active, although the rules before could have returned, are unproven too.
+// They remain so until they pass a probation, or an operator accepts them.
 func (c *Catalog) unproven(v *Version) bool {
 	if !release.ProbationOutlastsUpgrades.At(c.Level) {
 		return false
 	}
 	first, cutShort := c.firstToRun(v), v.Probation.Verdict == protocol.ProbationCutShort
 	if v.Probation.Verdict == protocol.ProbationFailed || cutShort && first.Probation.Verdict == protocol.ProbationFailed {
-		_, obstacle := c.before(v) // with which they stayed for want of a way back
+		_, obstacle := c.before(v) // If there is one, they stayed only because there was no way back.
 		return obstacle == nil && c.provenRepeat(v) == nil
 	}
 	if !cutShort || first.Probation.Verdict != protocol.ProbationCutShort {
@@ -80,20 +78,10 @@ func (c *Catalog) ProvenReferee() *Version {
 	if len(referees) == 0 {
 		return nil
 	}
-	if oldest := referees[len(referees)-1]; !c.unproven(oldest) && (oldest.Probation.Verdict != protocol.ProbationFailed || c.provenRepeat(oldest) != nil) {
+	oldest := referees[len(referees)-1]
+	discredited := oldest.Probation.Verdict == protocol.ProbationFailed && c.provenRepeat(oldest) == nil
+	if !c.unproven(oldest) && !discredited {
 		return oldest
 	}
 	return nil
-}
-
-// Declarers returns the versions up to some one that declare a table in the layout that it then had, the latest first.
-func (c *Catalog) Declarers(table string, upTo uint32) (versions []*Version) {
-	var layout uint32
-	for i := range slices.Backward(c.Versions[:upTo]) {
-		v := &c.Versions[i]
-		if position, found := v.Description.Table(table); found && (versions == nil || v.Description.Tables[position].Layout == layout) {
-			versions, layout = append(versions, v), v.Description.Tables[position].Layout
-		}
-	}
-	return versions
 }

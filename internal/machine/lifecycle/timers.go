@@ -10,12 +10,13 @@ import (
 // Contents sums up what is inside the entries.
 type Contents struct {
 	table.Census
-	Records, Bytes uint64 // in all, as in Usage
-	// No entry is due before Earliest, and none that Scan has yet to offer before Next. Either may be too soon, until a scan has got that far.
+	Records, Bytes uint64 // in all, as in machine.Usage
+	// No entry is due before Earliest. Of the entries that Machine.Scan has yet to offer, none is due before Next.
+	// Both are lower bounds, which become exact once a scan has got that far.
 	Earliest, Next int64
 	// Oldest is the first version whose timers may still run, or 0 if none may.
 	Oldest uint32
-	// These are the steps that a wake, and the sweep, are likely to publish for each entry, given room.
+	// These estimate how many steps a wake, and the sweep, will publish for each entry, if the state has room.
 	WakeYield, SweepYield float64
 }
 

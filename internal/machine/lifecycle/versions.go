@@ -42,3 +42,15 @@ const (
 	refusalBytes   = 1024
 	rehearsalBytes = 512
 )
+
+// Declarers returns the versions up to some one that declare a table in the layout that it then had, the latest first.
+func (c *Catalog) Declarers(table string, upTo uint32) (versions []*Version) {
+	var layout uint32
+	for i := range slices.Backward(c.Versions[:upTo]) {
+		v := &c.Versions[i]
+		if position, found := v.Description.Table(table); found && (versions == nil || v.Description.Tables[position].Layout == layout) {
+			versions, layout = append(versions, v), v.Description.Tables[position].Layout
+		}
+	}
+	return versions
+}

@@ -4,7 +4,10 @@
 // of the calls, and a change to any constant here but Usual needs a new format level.
 package outcomes
 
-import "example.com/rulebook/api/protocol"
+import (
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/table"
+)
 
 // Whole is a share of 100%.
 const Whole = 10_000
@@ -58,3 +61,8 @@ func halved(o protocol.Outcomes) protocol.Outcomes {
 }
 
 func shareOf(some, all uint32) int64 { return int64(some) * Whole / int64(all) }
+
+// CallerOf returns the hash of a name, under a cluster's seed.
+func CallerOf(name []byte, seed uint64) Caller {
+	return max(Caller(table.Hash(name, seed).Lo), 1)
+}

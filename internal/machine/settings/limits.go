@@ -85,3 +85,8 @@ func (l *Limits) completeAt(level int) error {
 	}
 	return nil
 }
+
+// QuotaBytes returns what a stored entry counts against Limits.StateBytes.
+func QuotaBytes(key []byte, valueBytes int) int64 {
+	return int64(len(key)+valueBytes) + RecordOverhead
+}

@@ -16,7 +16,7 @@ var layers = []string{
 	"internal/sandbox/meter", "internal/sheet", "internal/sandbox",
 	"internal/machine/crew", "internal/machine/pages", "internal/machine/entry", "internal/machine/table", "internal/machine/kept",
 	"internal/machine/codec", "internal/machine/refusal", "internal/machine/outcomes", "internal/machine/settings", "internal/machine/command",
-	"internal/machine/lifecycle", "internal/machine",
+	"internal/machine/lifecycle", "internal/machine/level5", "internal/machine",
 	"internal/rehearsal/past", "internal/rehearsal",
 	"internal/text", "internal/build", "internal/proof/cache", "sdk/sdktest", ".",
 	"internal/durable", "internal/cluster", "internal/decimal", "internal/size", "internal/socket", "internal/stall", "internal/logs", "internal/dial",

@@ -1,32 +1,36 @@
-package machine
+package level5
 
 import (
 	"bytes"
 	"slices"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/codec"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
 )
 
-// A shadow is level 5's. It holds the entries that were written during a probation, as the proven rules would have left them. It is part of the
-// state, and is never changed in place, so a head needs no copy of it. The zero value is no shadow. level5_understudy.go keeps it.
-type shadow struct {
-	of      uint32 // the version with those rules
+// A Shadow holds the entries that were written during a probation, as the proven rules would have left them. It is part of the
+// state, and is never changed in place, so a plain copy of it is enough to undo a batch. The zero value is no shadow. understudy.go keeps it.
+type Shadow struct {
+	Of      uint32 // the version with those rules
 	fuel    int64  // of all the commands that it has followed or deferred
-	partial bool   // it may lack an entry that unproven rules have written
+	Partial bool   // it may lack an entry that unproven rules have written
 
-	questions uint32 // among the deferred commands, of the active version
+	Questions uint32 // among the deferred commands, of the active version
 	unclear   uint32 // failures of the active version that it could neither blame nor excuse
 	restedAt  int64  // the logged time at which it has saved up a whole slice again
 
 	deferred deferred
-	bytes    int64
+	Bytes    int64
 	sum      table.Sum
 	root     *shadowNode
 }
 
-func castsShadows(level int) bool {
+// CastsShadows reports whether probations have a shadow at a format level.
+func CastsShadows(level int) bool {
 	return release.OnlyNewFailuresCount.At(level) && !release.ProbationJudgesCallers.At(level)
 }
 
@@ -42,7 +46,7 @@ type shadowNode struct {
 	below [2]*shadowNode
 }
 
-func (s *shadow) find(key []byte, seed uint64) *shade {
+func (s *Shadow) find(key []byte, seed uint64) *shade {
 	for n, path := s.root, table.Hash(key, seed).Lo; n != nil; n, path = n.below[path&1], path>>1 {
 		if bytes.Equal(n.Key, key) {
 			return n.shade
@@ -52,25 +56,25 @@ func (s *shadow) find(key []byte, seed uint64) *shade {
 }
 
 // put copies the record.
-func (s *shadow) put(r table.Record, exists bool, seed uint64) {
+func (s *Shadow) put(r table.Record, exists bool, seed uint64) {
 	s.subtract(r.Key, seed)
 	r.Key, r.Value = bytes.Clone(r.Key), bytes.Clone(r.Value)
 	next := &shade{r, exists}
-	s.bytes, s.sum = s.bytes+quotaBytes(r.Key, len(r.Value)), s.sum.Plus(next.sum(seed))
+	s.Bytes, s.sum = s.Bytes+settings.QuotaBytes(r.Key, len(r.Value)), s.sum.Plus(next.sum(seed))
 	s.root = s.root.with(next, table.Hash(r.Key, seed).Lo)
 }
 
-func (s *shadow) forget(key []byte, seed uint64) {
+func (s *Shadow) forget(key []byte, seed uint64) {
 	if s.subtract(key, seed) {
 		s.root = s.root.without(key, table.Hash(key, seed).Lo)
 	}
 }
 
 // subtract takes a key's entry out of the totals, and reports whether there is one.
-func (s *shadow) subtract(key []byte, seed uint64) bool {
+func (s *Shadow) subtract(key []byte, seed uint64) bool {
 	old := s.find(key, seed)
 	if old != nil {
-		s.bytes, s.sum = s.bytes-quotaBytes(old.Key, len(old.Value)), s.sum.Minus(old.sum(seed))
+		s.Bytes, s.sum = s.Bytes-settings.QuotaBytes(old.Key, len(old.Value)), s.sum.Minus(old.sum(seed))
 	}
 	return old != nil
 }
@@ -112,7 +116,7 @@ func (n *shadowNode) appendAll(all []*shade) []*shade {
 }
 
 // sorted hides the tree's shape, which a snapshot does not keep.
-func (s *shadow) sorted() []*shade {
+func (s *Shadow) sorted() []*shade {
 	all := s.root.appendAll(nil)
 	slices.SortFunc(all, func(a, b *shade) int { return bytes.Compare(a.Key, b.Key) })
 	return all
@@ -122,13 +126,13 @@ func (h *shade) sum(seed uint64) table.Sum {
 	return table.Hash(h.Value, table.Hash(h.Key, seed+uint64(h.Layout)<<1+uint64(codec.Flag(h.exists))).Lo)
 }
 
-// encodeSummary is all that the digest takes.
-func (s *shadow) encodeSummary(e *codec.Encoder, level int) {
-	if castsShadows(level) {
-		e.Uint32(s.of)
+// EncodeSummary is all that the digest takes.
+func (s *Shadow) EncodeSummary(e *codec.Encoder, level int) {
+	if CastsShadows(level) {
+		e.Uint32(s.Of)
 		e.Int64(s.fuel)
-		e.Flag(s.partial)
-		e.Uint32(s.questions)
+		e.Flag(s.Partial)
+		e.Uint32(s.Questions)
 		e.Uint32(s.unclear)
 		e.Int64(s.restedAt)
 		e.Uint64(s.deferred.first)
@@ -136,8 +140,10 @@ func (s *shadow) encodeSummary(e *codec.Encoder, level int) {
 	}
 }
 
-func (s *shadow) encode(e *codec.Encoder, level int) {
-	if s.encodeSummary(e, level); s.of == 0 {
+// Encode writes all of it, for a snapshot.
+func (s *Shadow) Encode(e *codec.Encoder, level int) {
+	s.EncodeSummary(e, level)
+	if s.Of == 0 {
 		return
 	}
 	all := s.sorted()
@@ -155,16 +161,17 @@ func (s *shadow) encode(e *codec.Encoder, level int) {
 	}
 }
 
-func (s *shadow) decode(d *codec.Decoder, level, versions int, seed uint64) {
-	if !castsShadows(level) {
+// Decode reads what Encode wrote, for a state with so many versions.
+func (s *Shadow) Decode(d *codec.Decoder, level, versions int, seed uint64) {
+	if !CastsShadows(level) {
 		return
 	}
-	s.of, s.fuel, s.partial = d.Uint32(), d.Int64(), d.Flag()
-	s.questions, s.unclear, s.restedAt = d.Uint32(), d.Uint32(), d.Int64()
+	s.Of, s.fuel, s.Partial = d.Uint32(), d.Int64(), d.Flag()
+	s.Questions, s.unclear, s.restedAt = d.Uint32(), d.Uint32(), d.Int64()
 	s.deferred.first = d.Uint64()
 	s.deferred.next = s.deferred.first
 	sum := d.Sum()
-	if s.of != 0 {
+	if s.Of != 0 {
 		for range d.Count() {
 			s.put(table.Record{Key: d.Bytes(), Value: d.Bytes(), Layout: d.Uint32()}, d.Flag(), seed)
 		}
@@ -172,11 +179,11 @@ func (s *shadow) decode(d *codec.Decoder, level, versions int, seed uint64) {
 			s.postpone(bytes.Clone(d.Bytes()), seed)
 		}
 	}
-	d.Require(s.sum.Plus(s.deferred.sum) == sum && int(s.of) < versions)
+	d.Require(s.sum.Plus(s.deferred.sum) == sum && int(s.Of) < versions)
 }
 
-// intact hashes it all afresh.
-func (s *shadow) intact(seed uint64) bool {
+// Intact hashes it all afresh.
+func (s *Shadow) Intact(seed uint64) bool {
 	var sum table.Sum
 	for _, h := range s.root.appendAll(nil) {
 		sum = sum.Plus(h.sum(seed))
@@ -187,3 +194,34 @@ func (s *shadow) intact(seed uint64) bool {
 	}
 	return sum == s.sum && again.sum == s.deferred.sum
 }
+
+// Cast returns the shadow of a catalog's active version, given that of the version before. One that follows unproven rules inherits theirs.
+func (s *Shadow) Cast(c *lifecycle.Catalog) (next Shadow) {
+	active := c.Active()
+	if active.Probation.Verdict != protocol.ProbationRunning || !CastsShadows(c.Level) {
+		return next
+	}
+	proven := c.ProvenReferee()
+	if proven == nil {
+		return next
+	}
+	if active.Restores != 0 || c.Unproven(&c.Versions[active.Number-2]) {
+		next = *s
+		next.Partial = s.Partial || s.Of == 0
+		next.Questions, next.unclear = 0, 0
+	}
+	next.Of = proven.Number
+	next.Partial = next.Partial || c.PassRepairedSince(proven.Number) // That pass writes every entry, and no code can stand in for it.
+	return next
+}
+
+// MostlyUnclear reports whether the shadow could neither blame nor excuse most of what has failed a probation.
+func (s *Shadow) MostlyUnclear(tally protocol.Tally, jump protocol.Jump) bool {
+	return s.unclear > tally.Failures/2 && jump.Outcome != protocol.JumpDeclined
+}
+
+// Deferred returns how many commands it has yet to follow.
+func (s *Shadow) Deferred() int { return int(s.deferred.next - s.deferred.first) }
+
+// Empty reports whether it holds no entry.
+func (s *Shadow) Empty() bool { return s.root == nil }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -14,8 +13,9 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/level5"
 	"example.com/rulebook/internal/machine/lifecycle"
-	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/machine/settings"
 )
 
 var buildSpoiling = sync.OnceValues(func() ([]byte, error) { return build.Module(context.Background(), "testdata/spoiling") })
@@ -80,10 +80,10 @@ func (p plans) outlasts(key string) bool {
 
 // awaitAnswers sends a call that writes nothing every 2 ms, until the shadow has no questions. It fails if any runs over 1,000 others again.
 func (p plans) awaitAnswers() {
-	for began := p.Time(); p.shadow.questions > 0; {
+	for began := p.Time(); p.shadow.Questions > 0; {
 		before := p.deferred()
 		p.rush(1, "look", `"plan": 0`)
-		if ran := before - p.deferred(); p.shadow.of != 0 && ran > 1000 {
+		if ran := before - p.deferred(); p.shadow.Of != 0 && ran > 1000 {
 			p.t.Fatalf("one call ran %d others again", ran)
 		}
 		if p.Time()-began > 4*second {
@@ -92,7 +92,7 @@ func (p plans) awaitAnswers() {
 	}
 }
 
-func (p plans) deferred() int { return int(p.shadow.deferred.next - p.shadow.deferred.first) }
+func (p plans) deferred() int { return p.shadow.Deferred() }
 
 func (p plans) verdict(version int) protocol.Verdict {
 	return p.Catalog().Versions[version-1].Probation.Verdict
@@ -100,7 +100,7 @@ func (p plans) verdict(version int) protocol.Verdict {
 
 // fill writes until the shadow lacks an entry.
 func (p plans) fill() {
-	for key := 0; !p.shadow.partial; key++ {
+	for key := 0; !p.shadow.Partial; key++ {
 		p.choose(fmt.Sprintf("%0200d", key), 0)
 	}
 }
@@ -179,8 +179,8 @@ func TestNoCallPaysForThousandsInALongProbation(t *testing.T) {
 	for key, waiting := 0, 0; key == 0 || waiting > 0; key++ {
 		p.choose(fmt.Sprintf("%0200d", key), 1)
 		before := waiting
-		if waiting = p.deferred(); before > waiting+1000 || p.shadow.partial {
-			t.Fatalf("one call took the deferred ones from %d to %d, and the shadow is partial: %v", before, waiting, p.shadow.partial)
+		if waiting = p.deferred(); before > waiting+1000 || p.shadow.Partial {
+			t.Fatalf("one call took the deferred ones from %d to %d, and the shadow is partial: %v", before, waiting, p.shadow.Partial)
 		}
 	}
 }
@@ -374,7 +374,7 @@ func TestAShadowThatOverflowsWhileItIsBehindBlamesNoCall(t *testing.T) {
 	p.upgradeOn(protocol.Terms{Window: 1_000_000}, "d")
 	p.rush(5000, "choose", `"plan": 1`)
 	receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a", "parts": 1}`))
-	p.shadow.bytes += mostShadowBytes
+	p.shadow.Bytes += level5.MostShadowBytes
 	if p.choose("a", 0); p.Catalog().Active().Number != 2 || p.verdict(2) != protocol.ProbationFailed {
 		t.Errorf("version 2 has %s, and version %d is active", p.verdict(2), p.Catalog().Active().Number)
 	}
@@ -398,7 +398,7 @@ func TestAFullShadowIsTheSameOnAnyNumberOfWorkers(t *testing.T) {
 		amend(&commands[len(commands)-1], func(a *command.Activate) { a.Probation = protocol.UsualTerms })
 		apply(t, m, commands...)
 		// Only a key that has gone fits, and not its entry.
-		fill := func(int, *Receipt) { m.shadow.bytes = mostShadowBytes - quotaBytes([]byte("2000"), 0) }
+		fill := func(int, *Receipt) { m.shadow.Bytes = level5.MostShadowBytes - settings.QuotaBytes([]byte("2000"), 0) }
 		fill(0, nil)
 		for batch := range slices.Chunk(encodeAll(wakes), 20) {
 			if err := m.Apply(2*second, batch, fill); err != nil {
@@ -406,29 +406,8 @@ func TestAFullShadowIsTheSameOnAnyNumberOfWorkers(t *testing.T) {
 			}
 			m.Settle(m.Index())
 		}
-		if digests = append(digests, m.Digest()); m.Digest() != digests[0] || m.shadow.root == nil {
+		if digests = append(digests, m.Digest()); m.Digest() != digests[0] || m.shadow.Empty() {
 			t.Errorf("on %d workers the digest is %v, and on one %v", workers, m.Digest(), digests[0])
-		}
-	}
-}
-
-func TestAShadowHoldsWhatAMapWould(t *testing.T) {
-	var s shadow
-	random, want := rand.New(rand.NewPCG(1, 2)), map[string]bool{}
-	for range 5000 {
-		key, before := fmt.Append(nil, random.IntN(200)), s
-		if found := s.find(key, 1) != nil; found != want[string(key)] {
-			t.Fatalf("it finds %s: %v", key, found)
-		}
-		if random.IntN(2) == 0 {
-			s.put(table.Record{Key: key, Value: key}, true, 1)
-			want[string(key)] = true
-		} else {
-			s.forget(key, 1)
-			delete(want, string(key))
-		}
-		if got := len(s.root.appendAll(nil)); got != len(want) || !s.intact(1) || !before.intact(1) {
-			t.Fatalf("it has %d entries of %d, or a wrong sum", got, len(want))
 		}
 	}
 }

@@ -1,10 +1,11 @@
-package machine
+package level5
 
 import (
 	"slices"
 
 	"example.com/rulebook/internal/machine/codec"
 	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -77,7 +78,7 @@ func (q *deferred) oldestFirst() [][]byte {
 	return all
 }
 
-func (s *shadow) postpone(encoded []byte, seed uint64) {
+func (s *Shadow) postpone(encoded []byte, seed uint64) {
 	s.deferred.push(encoded, seed)
-	s.bytes += quotaBytes(nil, len(encoded))
+	s.Bytes += settings.QuotaBytes(nil, len(encoded))
 }
