@@ -49,6 +49,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 
 **The state machine**
 
+- [The machine in parts](the-machine-in-parts.md): settings, commands and versions as values, and how we knew that no hash changed.
 - [Where the records live](state-store.md): a table in memory, off the Go heap.
 - [The digest and the chain](digest.md): a sum of hashes, and what it cannot see.
 - [Keeping receipts](kept-receipts.md): millions of them, expiring by the bucket.

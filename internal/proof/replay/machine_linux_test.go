@@ -129,7 +129,7 @@ func recordReel(reel []byte, file workload.File, rules *schema.Description, numb
 		a := people.Args(c.Op)
 		m := method(rules, a.Method())
 		args, _ = m.Args.Marshal(args[:0], a) // The machine would refuse bad ones, which ends the benchmark.
-		call := command.Command{By: "gateway", Body: command.Call{Method: m.Name, Args: args}}
+		call := command.Command{By: "gateway"}
 		if !m.ReadOnly {
 			binary.LittleEndian.PutUint64(call.ID[:], random.Uint64())
 			binary.LittleEndian.PutUint64(call.ID[8:], random.Uint64())
@@ -139,9 +139,11 @@ func recordReel(reel []byte, file workload.File, rules *schema.Description, numb
 			}
 		}
 		if random.Float64() < *pingShare {
-			call = command.Command{By: "gateway", Body: command.Ping{}}
+			encoded = (&command.Command{By: "gateway", Body: command.Ping{}}).Append(encoded[:0])
+		} else {
+			encoded = call.AppendCall(encoded[:0], command.Call{Method: m.Name, Args: args})
 		}
-		if encoded = call.Append(encoded[:0]); c.Resend {
+		if c.Resend {
 			resends[written+1+random.IntN(2000)] = slices.Clone(encoded)
 		}
 		write(encoded)
@@ -190,8 +192,9 @@ func (r *lane) open(people workload.Population) int {
 	for op := range people.Provision() {
 		a := people.Args(op)
 		m := method(r.machine.Catalog().Active().Description, a.Method())
-		call := command.Command{Body: command.Call{Method: m.Name, Args: must(m.Args.Marshal(nil, a))(r.b)}}
-		if commands = append(commands, call.Append(nil)); len(commands) == batch {
+		call := command.Call{Method: m.Name, Args: must(m.Args.Marshal(nil, a))(r.b)}
+		commands = append(commands, new(command.Command).AppendCall(nil, call))
+		if len(commands) == batch {
 			r.apply(r.hearers.batch(r.now, commands))
 			commands = commands[:0]
 		}
