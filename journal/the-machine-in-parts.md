@@ -53,7 +53,7 @@ Before the first edit we built the tests of `machine`, `proof/levels` and `proof
 and the whole header of a snapshot after every command that ran no method. That gave 5,302 histories, at levels 1 to 6.
 
 After the split, 5,240 were the same. Two belong to tests that moved to `lifecycle`, out of the probe's reach. The other 60, at levels 5 and 6, vary from run to run, and the 30 at level 5 were seen to do so on the old code too.
-The fixtures of levels 1 to 5 replay to their seals, as do the states that 1.4.0 wrote in the middle of probations.
+The same probe found no difference in any of the 839 machines of the simulator's short tests and `TestSteps`. The fixtures of levels 1 to 5 replay to their seals, as do the states that 1.4.0 wrote in the middle of probations.
 
 A script rewrote about 600 literals of `Command`. It put the header's fields before the body's, which changed the order of the random draws in two seeded generators. No test would have failed, so we searched for that, and put the order back.
 
