@@ -692,3 +692,4 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One caller's bad input rolled back the version that followed a rewrite](bad-input-after-a-rewrite-rolls-back-sound-prices.md)
 - [After an upgrade by the manual, a sound archive was refused](the-raise-strands-an-hour-of-the-archive.md)
 - [Three bad replies in a row ended the archiver or the exporter](three-bad-bodies-end-a-service.md)
+- [A stray report of session 0 shut out another session](session-zero-shares-its-notes.md)

@@ -23,7 +23,10 @@ type notes struct {
 
 func printOfSession(id uint64) uint32 { return uint32(mix(id)) }
 
-func printOfStray(r *CreditRequest) uint32 { return uint32(mix(mix(r.Session) + uint64(r.Number))) }
+// printOfStray adds 2^63, since mix keeps 0, and the reports of session 0 would pass for the sessions with their numbers.
+func printOfStray(r *CreditRequest) uint32 {
+	return uint32(mix(mix(r.Session) + 1<<63 + uint64(r.Number)))
+}
 
 // note drops the first notes while they are too old or too many, and appends one.
 func (a *account) note(print uint32, r *CreditRequest) {

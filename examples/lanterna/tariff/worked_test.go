@@ -119,6 +119,9 @@ var workedCases = map[string][]worked{
 		{kind: "update", session: 1, number: 1<<32 - 1, made: 50, used: 30, charged: 360_000},
 		{kind: "update", session: 1, number: 1, made: 70, used: 30, charged: 360_000},
 	},
+	"a stray report of session 0 is no note of the session with its number": slices.Concat(
+		[]worked{{after: 2 * time.Hour, kind: "update", number: 2, made: 40, used: 30, charged: 360_000}},
+		storedCalls(2, 1, 10)),
 	"the 257th note shuts out the dates of the first": slices.Concat(
 		meanwhile(2*time.Hour), storedCalls(1, 4+257, 10),
 		[]worked{
@@ -127,6 +130,10 @@ var workedCases = map[string][]worked{
 			{after: 2 * time.Hour, kind: "initial", session: 500, made: 7200, declined: "too_late"},
 		},
 		storedCalls(501, 1, 7201)),
+	"the notes of a fast clock shut out dates that were still to come": slices.Concat(
+		meanwhile(2*time.Hour), storedCalls(1, 4+257, 20_000),
+		[]worked{{after: 8 * time.Hour, kind: "initial", session: 500, made: 10_000, declined: "too_late"}},
+		storedCalls(501, 1, 20_061)),
 	"a note that is a day old leaves its date behind": slices.Concat(
 		meanwhile(2*time.Hour), storedCalls(1, 5, 10),
 		meanwhile(day-150*time.Second), storedCalls(6, 2, 10),
