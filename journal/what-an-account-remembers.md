@@ -34,3 +34,21 @@ The layouts are fixed, so that the rules can be rolled back. Traces therefore li
 
 **What stays.** [No bounded memory](bugs/late-diameter-requests.md) tells every forgotten request from a new one. `TestALateRequestDatedAmongForgottenOnesIsRefusedAndChargesNothing` and `TestAnUndatedEventIsKnownForADayAnd256Others` show where that begins.
 A backlog of over 256 closes its own gap as it runs. The account [keeps what it knew before for five minutes](bugs/live-event-splits-a-backlog.md), for other nodes' backlogs.
+
+## What the notes cost
+
+Release 1.5.0 added [notes of forgotten sessions](bugs/live-session-shuts-out-stored-calls.md). We then weighed a stored record of v1, with its subscriber, after three even days of sessions of four requests.
+
+| Sessions a day, and as many events | Bytes in 1.4.0 | Bytes in 1.5.0 | Mean fuel of a session's request in 1.4.0 | In 1.5.0 |
+|--:|--:|--:|--:|--:|
+| 0 | 278 | 271 | | |
+| 5 | 751 | 804 | 36,900 | 29,700 |
+| 33 | 1,157 | 1,437 | 39,800 | 31,200 |
+| 300 | 5,841 | 7,905 | 54,800 | 47,000 |
+
+At the target load that is 8.4 GB more than 1.4.0. The 16 GB above counted only the growth since 1.3.0: in all, credit control took 26 GB in 1.4.0, and takes 35 GB now. The page on sizing had left it out, and now has it.
+
+We found no simple way to spare ordinary accounts. A note must be written before anyone knows that an outage will need it, and without it the account must refuse, as it did.
+Dropping each note's date for one date an hour would save under 4 GB, or a tenth of the records, so we did not build it.
+
+The costliest request takes 985,000 fuel when it also meets a full backlog, a conversion, a new caller and a search of all the notes. Its usage alone, which the gateway sends if fuel runs out, takes 847,000.

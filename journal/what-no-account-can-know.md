@@ -91,3 +91,23 @@ A model that did not write this entry checked it against the six rows that relea
 | 5 | The pair holds. Its last sentence was false for an overtaken report, [which is fixed](bugs/new-rules-for-reports-misjudge-late-ones.md) |
 | The rollback to 1.2.0, the old IMSI, and the gateway of 1.3.0 | The first is now refused, and the second is fixed. The third ended with the support for that gateway |
 | `provision` and `enrol` over busy accounts | It gives no wrong answer, but a stated limit is no fix, and a host that could ask whether a record exists would cure it. It is back in the README, with its expected failure |
+
+## The check of the fixes
+
+The author of those fixes changed the checker in `model` after reading the rules, so the two no longer vouched for each other. Another model, which wrote neither, checked them.
+
+It first read only RULES.md, and worked out 14 cases with their answers and balances, for undated sessions, repeats of an initial request, overtaken reports and notes.
+The rules and the checker both gave every answer at the first run. They are in `TestTheRulesAndTheModelGiveTheAnswersOfTheText`, with two that it added after reading the code.
+
+It then read each changed line of the checker against the text, and found no difference.
+
+| Part of the checker | What was compared |
+|---|---|
+| `notes.go` | The four drops, both bounds, `horizon`, and a note with or without a number |
+| `find` in `credit.go` | The three refusals that ask for a note or do not, a note's `at`, `opened`, and the age of an initial request |
+| `sessions.go` | Both ways to forget a session add a note |
+| `pool` in `report.go` | A shared grant counts though it is newer than the request, and not once an earlier request has ended it. Only grants in force become shared |
+| `past.go`, `messages.go` | Notes count in the comparison of accounts, and the three fields of the reply are always 0 |
+
+Two faults lay elsewhere. The rules had [a collision that was no chance](bugs/session-zero-shares-its-notes.md). And the text promised a stored session 256 notes from its date, though they count from when the account's `dated` reached it, which is earlier behind a fast clock. The text now says so.
+`TestNoSessionsRequestIsChargedTwiceAcrossConversions` needs no checker: it sent over 20,000 copies under two names, across three conversions, and none was charged.

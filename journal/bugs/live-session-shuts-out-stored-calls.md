@@ -14,6 +14,6 @@
 
 The notes only narrow a refusal, so the spans still serve an account that has had over 256. A dropped note leaves its date behind, and nothing up to that date is trusted.
 
-**Cost.** By arithmetic, 264 bytes for an account with 33 sessions a day, or 8 GB for 30 million such, and at most 2 KiB for any.
+**Cost.** By arithmetic, 264 bytes for an account with 33 sessions a day, or 8 GB for 30 million such, and at most 2 KiB for any. [A measurement](../what-an-account-remembers.md#what-the-notes-cost) agrees.
 
 **Test.** `TestCallsThatWereStoredBesideALiveSessionAreChargedOnce`. The tester had read the rules before it changed the model from the mended page.

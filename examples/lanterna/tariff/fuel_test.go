@@ -100,6 +100,31 @@ func TestTheCostliestRequestRunsDuringABacklog(t *testing.T) {
 	t.Log("it took", book.Call("credit_control", costliest.request()).OK(nil).Fuel)
 }
 
+// The request also finds a full backlog, converts the record, comes under a new name, and is looked for among all the notes.
+func TestTheCostliestRequestRunsWithEveryBurdenAtOnce(t *testing.T) {
+	for name, r := range map[string]tariff.CreditRequest{"whole": costliest.request(), "usage alone": recountedUsage()} {
+		book := sdktest.Start(t, "../v4")
+		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+		costliest.buyBundles(book)
+		costliest.fill(book)
+		for session := range uint64(2048) {
+			late := wideRequest("event", 5000+session, 0, wideEntry(0, 0, 1))
+			late.Made = uint32(book.Now().Unix() - 300)
+			book.Call("credit_control", late).OK(nil)
+		}
+		for number := range uint32(270) { // These put the request's date in a span.
+			other := wideRequest("update", 200, 1+number)
+			other.Made += 2 * min(1+number/3, 4)
+			book.Call("credit_control", other).OK(nil)
+		}
+		if err := book.Activate("../v5"); err != nil {
+			t.Fatal(err)
+		}
+		r.Made += 2
+		t.Log(name, "took", book.CallAs("another", "credit_control", r).OK(nil).Fuel)
+	}
+}
+
 func TestARequestOf64EntriesHasFuelToSpare(t *testing.T) {
 	for _, scope := range []int{0, 1} {
 		book := sdktest.Start(t, "../v5")
@@ -120,14 +145,19 @@ func TestUsageAloneHasFuelToSpareThoughEveryEntryIsRecounted(t *testing.T) {
 	book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
 	costliest.buyBundles(book)
 	costliest.fill(book)
+	if fuel := book.Call("credit_control", recountedUsage()).OK(nil).Fuel; fuel > 900_000 {
+		t.Errorf("it took %d fuel", fuel)
+	}
+}
+
+// recountedUsage is the costliest request with no wants, in units that none of its grants has.
+func recountedUsage() tariff.CreditRequest {
 	r := costliest.request()
 	for i := range r.Services {
 		e := &r.Services[i]
 		e.Service, e.Want, e.Others = "voice", 0, []tariff.Count{{Service: "sms", Used: 1}, {Service: "data", Used: 1001}}
 	}
-	if fuel := book.Call("credit_control", r).OK(nil).Fuel; fuel > 900_000 {
-		t.Errorf("it took %d fuel", fuel)
-	}
+	return r
 }
 
 // wideRequest has numbers that take the most bytes, as a gateway's hashes do.
