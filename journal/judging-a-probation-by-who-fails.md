@@ -97,3 +97,8 @@ At level 6 it passes 400 seeds. At level 5, 8 of the first 40 fail: four roll ba
 A trusted caller's bad input on a row that it has just written now rolls back sound rules, where the shadow mostly excused it. The stress test's case of an upgrade that waits for the compiler after an unclear probation did just that,
 so it no longer reaches a version that has failed and stayed. `TestNoCommandRunsAModuleThatWasNotNeededInTime` holds that case.
 We could spare such calls if the proven rules also fail them on blank rows. But that would spare every spoilt row in rules that fail on a blank one, as [level 5 found](a-shadow-for-probation.md).
+
+## Whom `init` trusts
+
+At first `init` trusted `caller`, the credentials that it makes for every method. But those are the ones that people hand to scripts and trials, and no operator had chosen them.
+One such script's bad input could then roll back sound rules in a cluster with default settings, which is the fault that this design is meant to end. So `init` trusts only the names that it is given, and says so when there are none.

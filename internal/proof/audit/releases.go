@@ -30,6 +30,9 @@ var lastBinary = sync.OnceValue(func() string {
 
 // create makes a cluster's folders with init or restore.
 func (a *audit) create(home string, members int, args ...string) {
+	if args[0] == "init" {
+		args = append(slices.Clip(args), "--trust", "caller")
+	}
 	a.replicas = must(a.Make(home, members, args...))
 }
 
@@ -37,7 +40,7 @@ func (a *audit) create(home string, members int, args ...string) {
 func (a *audit) createOld(home string, members int, args ...string) {
 	current := a.Binary
 	a.Binary = lastBinary()
-	a.create(home, members, args...)
+	a.replicas = must(a.Make(home, members, args...))
 	a.Binary = current
 	for i, r := range a.replicas {
 		a.replicas[i] = a.Program(r.Dir, mesh.Binary(r), "serve", "--dir", r.Dir)
