@@ -94,8 +94,9 @@ At level 6 it passes 400 seeds. At level 5, 8 of the first 40 fail: four roll ba
 
 ## What it costs
 
-A trusted caller's bad input on a row that it has just written now rolls back sound rules, where the shadow mostly excused it. The stress test's case of an upgrade that waits for the compiler after an unclear probation did just that,
-so it no longer reaches a version that has failed and stayed. `TestNoCommandRunsAModuleThatWasNotNeededInTime` holds that case.
+A trusted caller's bad input on a row that it has just written now rolls back sound rules, where the shadow mostly excused it.
+The stress test's script `upgrade-after-an-unclear-probation-waits-for-the-compiler` no longer sets up. It waits for the verdict `failed`, and an inconclusive probation now goes on counting.
+Changed to wait for the alarm, it finds no stop. `TestNoCommandRunsAModuleThatWasNotNeededInTime` holds that case.
 We could spare such calls if the proven rules also fail them on blank rows. But that would spare every spoilt row in rules that fail on a blank one, as [level 5 found](a-shadow-for-probation.md).
 
 ## Whom `init` trusts
