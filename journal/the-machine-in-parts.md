@@ -66,3 +66,24 @@ A script rewrote about 600 literals of `Command`. It put the header's fields bef
 
 Each pair ended with the same digest. Nearly all those allocations are the benchmark's own, and `TestCallsDoNotAllocate` still holds. The first runs showed one more for every call, which was the benchmark storing its calls in `Command.Body`.
 A command that is no call, wake or ping is now decoded twice, once to check its form and once to carry it out.
+
+## A second check, by a model that wrote none of it
+
+It read the old and the new handlers, decoders and shadow side by side, and found no change of behaviour.
+
+**The histories that vary are no fork.** In two runs of the package's tests, 58 of 5,417 machines were given different input, all in `TestATurnThatFindsNoMemoryRunsAgainWithTheSameResults`.
+Its loader fails at random, and it uses up to four workers, so different turns are undone and run again. Every machine, those included, ended with the same digest and chain in both runs.
+
+**The new machine ran in one process beside the old one,** which was the one from just before the split in half of the histories, and that of 1.4.0 in the rest. They got the same random commands of every kind, at levels 1 to 6, or 4 and 5 for 1.4.0.
+Some commands were cut short, lengthened or had a bit flipped. Both machines were rewound at random, and restored from each other's snapshots. The harness needs a copy of each old tree, so it is not kept.
+
+| What was compared | How many | Differences |
+|---|--:|--:|
+| Histories, by each receipt with its wording, each halt, and the digest and chain after each batch | 460 | 0 |
+| Snapshots, byte for byte, in the 360 of those that had no failing loader | 5,472 | 0 |
+| Halts when a module could not be loaded, in the other 100 | 304 | 0 |
+| Catalogs, field by field, between their first use and the end of the history | 20,196 | 0 |
+
+At first the halts on a failing loader differed in their wording. The two machines had different numbers of workers, and so had to load different modules. With one worker each they agreed.
+
+`rolls/probation-beside-1.4.0.txtar` keeps the same check on the real programs: voters of both releases go through a probation, a job, a rollback, a schedule, a rewrite and its repair, and then agree on a digest.
