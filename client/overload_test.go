@@ -73,7 +73,13 @@ func (m *mill) serve(t *testing.T) client.Config {
 	go s.Serve(port)
 	t.Cleanup(s.Stop)
 	config := client.Addresses("localhost:1")
-	config.Dial = func(ctx context.Context, _ client.Replica) (net.Conn, error) { return port.DialContext(ctx) }
+	// One dial at a time: each makes timers that are due at once, and Go's race detector crashes if two of those run together in a bubble.
+	dialing := make(chan struct{}, 1)
+	config.Dial = func(ctx context.Context, _ client.Replica) (net.Conn, error) {
+		dialing <- struct{}{}
+		defer func() { <-dialing }()
+		return port.DialContext(ctx)
+	}
 	return config
 }
 

@@ -61,6 +61,22 @@ That step now runs five scripts at a time. No script or limit changed.
 The simulator under the race detector needs about 4,000 processor-seconds, and has the lowest priority. It took 1,100 to 1,330 s in CI alone, and twice met go test's 30 minutes beside other work, while its tests were still advancing.
 So the steps of that lane now have 60 minutes. They run in simulated time, and none of their own limits changed.
 
+## The detector only where goroutines meet
+
+By release 1.4.0 CI took 22 to 25 minutes, and the README's test command an hour on two cores. These figures come from a machine that did other work too, so they are high.
+
+| Change | What it gains |
+|---|---|
+| The simulator runs a few seeds and stories under the detector, since a simulated cluster has one goroutine | About 4,000 processor-seconds became under 200 |
+| With `-short`, scripts run only under the detector, and only those that run product code in the test's own process | About 200 scripts no longer run a second time. Not measured by itself |
+| The README's command takes `-short`, and CI runs it beside the full tests | The tests themselves took 1,576 processor-seconds with the whole simulator's short form and the manuals' walk-throughs, which were 630 of that and are now left to the full run |
+| The checks that only compute run on every core, in the scheduler's idle class | The drills' twelve cores were half idle. Drills had passed at a load average of 200, so we expect no harm to them |
+
+Every seed, limit and assertion still runs without the detector. [A review](reviews/changed-for-1.5.0.md) put back three verbs and two of the simulator's tests that we had wrongly left out.
+
+Our wrong guess was that scripts were most of the step `race`. Without them it still took over 1,000 s, and 17,800 processor-seconds. Half of that or more was one new search of the probation:
+package `machine` interprets its modules in a short run, to spare the compiler, and that search makes millions of calls. It now compiles them. Packages that instrument or replay modules still take five to ten minutes each under the detector, and are the next thing to cut.
+
 ## What is left
 
 Tests with real processes still depend on real time through their limits: two minutes for a condition, and the cluster's own timeouts. A machine that is starved enough fails them.

@@ -66,7 +66,11 @@ func (s *siege) run(rounds int, mayWriteTheirs bool) {
 // Whatever one untrusted caller sends, sound rules stay, and rules that fail or decline everybody go.
 func TestNoUntrustedCallerDecidesAProbation(t *testing.T) {
 	terms := protocol.Terms{Window: 600, Allowed: 30}
-	for seed := range uint64(*hostileSeeds) {
+	seeds := uint64(*hostileSeeds)
+	if testing.Short() {
+		seeds = 4
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &siege{Rand: rand.New(rand.NewPCG(seed, 58))}
@@ -97,7 +101,7 @@ func TestNoUntrustedCallerDecidesAProbation(t *testing.T) {
 
 // replayRoughly runs the log again on several workers, amid rewinds of other calls and restores, and expects the same state.
 func (l *till) replayRoughly(seed uint64) {
-	r, options := rand.New(rand.NewPCG(seed, 6)), Options{Loader: new(loader), Workers: 4, Grain: 1}
+	r, options := rand.New(rand.NewPCG(seed, 6)), Options{Loader: compilingLoader{}, Workers: 4, Grain: 1}
 	m := start(l.t, l.genesis, options)
 	apply := func(b Batch) {
 		if err := m.ApplyAll([]Batch{b}); err != nil {

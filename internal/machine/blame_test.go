@@ -36,7 +36,7 @@ func startTill(t *testing.T, level int) *till {
 		t.Fatal(err)
 	}
 	g := Genesis{Seed: 7, Voters: 1, Level: level, Module: wasm, Trusted: []string{"gy"}, Limits: settings.Limits{DigestEvery: 500}}
-	l := &till{Machine: start(t, g, Options{}), t: t, genesis: g}
+	l := &till{Machine: start(t, g, Options{Loader: compilingLoader{}}), t: t, genesis: g}
 	t.Cleanup(l.Close)
 	return l
 }

@@ -43,7 +43,9 @@ func genesis(t testing.TB, seed uint64) Genesis {
 
 func start(t testing.TB, g Genesis, o Options) *Machine {
 	t.Helper()
-	o.Loader = new(loader)
+	if o.Loader == nil {
+		o.Loader = new(loader)
+	}
 	m, err := New(g, o)
 	if err != nil {
 		t.Fatal(err)

@@ -47,6 +47,17 @@ func (l *loader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	return load.(func() (*sandbox.Program, error))()
 }
 
+// compiledPrograms is like programs, for a compilingLoader.
+var compiledPrograms sync.Map
+
+// compilingLoader never interprets. It is for tests that make so many calls that compiling is always quicker.
+type compilingLoader struct{}
+
+func (compilingLoader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
+	load, _ := compiledPrograms.LoadOrStore(h, sync.OnceValues(func() (*sandbox.Program, error) { return sandbox.Load(wasm, sandbox.Options{}) }))
+	return load.(func() (*sandbox.Program, error))()
+}
+
 func chunksOf(module []byte) []command.Command {
 	var chunks []command.Command
 	hash := protocol.HashOf(module)

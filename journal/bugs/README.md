@@ -630,6 +630,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Some fault tests asked for less than is promised](tests-that-asked-too-little.md)
 - [The frozen leader of an abandoned history halted the majority, if it thawed after their power cut](thawed-leader-of-an-abandoned-history-halts-the-majority.md)
 - [A replica that had been frozen gave a revoked caller records as it thawed](thawed-replica-gives-records-to-revoked.md)
+- [The race detector crashed in a test of the client](the-race-detector-crashes-in-a-bubble.md)
 - [A copy that was sent before `kept_until` ran again, if it reached the log after it](timely-resend-runs-twice.md)
 - [A timer could be set and cancelled under an empty or overlong key](timer-is-set-under-a-bad-key.md)
 - [A title of two rows was taken for the header](title-of-two-rows-is-still-taken-for-the-header.md)

@@ -23,6 +23,9 @@ func (n *network) comeFrom110(t *testing.T, version string) {
 }
 
 func TestAClusterThatBeganOnRelease110GoesOnThroughEveryLayout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the rules of earlier releases, and runs on one goroutine")
+	}
 	versions := []string{"v1", "v3", "v5"}
 	for first := range versions {
 		t.Run(versions[first], func(t *testing.T) {
