@@ -197,6 +197,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A faster CI](a-faster-ci.md): where the hour went, a cache for tests alone, and lanes on their own cores.
 - [Retired tests](retired-tests.md): how a test that vanishes is noticed, and what became of each.
 - [Review: the quicker CI, and the tests that changed after 1.4.0](reviews/changed-for-1.5.0.md): four checks restored, and what was accepted.
+- [Suspicions for 1.5.0](reviews/suspicions-for-1.5.0.md): leads that no test shows yet.
 - [The simulator](simulator.md): seeds, stories and planted bugs.
 - [An hour's soak, new seeds and fuzzing](soak-seeds-and-fuzzing.md): what stayed level, one wrong check, and three small finds.
 - [Waits that nobody had explained](waits-that-nobody-had-explained.md): which were overload, and which is still unknown.
@@ -218,4 +219,5 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The last check of release 1.4.0](promises-of-release-1.4.0.md): seven voters, true power cuts, and what was not checked.
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What the fixes of release 1.4.0 cost](the-cost-of-level-5.md): no capacity that three pairs of runs can show.
+- [What the fixes of level 6 cost](the-cost-of-level-6.md): nothing that three pairs of runs can show.
 - [Pools of cover](pools-of-cover.md): what must hold of Diameter grants, a search for histories that break it, and a mechanism that was later replaced by one quota for each name.

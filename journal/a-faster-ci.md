@@ -72,10 +72,12 @@ By release 1.4.0 CI took 22 to 25 minutes, and the README's test command an hour
 | The README's command takes `-short`, and CI runs it beside the full tests | The tests themselves took 1,576 processor-seconds with the whole simulator's short form and the manuals' walk-throughs, which were 630 of that and are now left to the full run |
 | The checks that only compute run on every core, in the scheduler's idle class | The drills' twelve cores were half idle. Drills had passed at a load average of 200, so we expect no harm to them |
 
+On two cores and from empty caches, beside a run of CI, the README's command passed in 17 minutes and 39 seconds. The aim was 15.
+
 Every seed, limit and assertion still runs without the detector. [A review](reviews/changed-for-1.5.0.md) put back three verbs and two of the simulator's tests that we had wrongly left out.
 
-Our wrong guess was that scripts were most of the step `race`. Without them it still took over 1,000 s, and 17,800 processor-seconds. Half of that or more was one new search of the probation:
-package `machine` interprets its modules in a short run, to spare the compiler, and that search makes millions of calls. It now compiles them. Packages that instrument or replay modules still take five to ten minutes each under the detector, and are the next thing to cut.
+Our wrong guess was that scripts were most of the step `race`. Without them it still took over 1,000 s, and 17,800 processor-seconds. Nearly half of that was package `machine`, and above all one new search of the probation:
+that package interprets its modules in a short run, to spare the compiler, and that search makes very many calls. It now compiles them. Packages that instrument or replay modules still take five to ten minutes each under the detector, and are the next thing to cut.
 
 ## What is left
 

@@ -14,6 +14,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A new history hid a method](a-new-history-hid-a-method.md)
 - [A panic in the loop hung the replica](a-panic-hung-the-loop.md)
 - [A copy of a past state showed a later balance](a-past-copy-shows-a-later-balance.md)
+- [A repeated probe hung a test of the transport](a-repeated-probe-hangs-a-test.md)
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
