@@ -18,3 +18,5 @@ I first meant to show every staged module as an upgrade under way. But dry runs 
 Chrome runs a chain of timers only once a minute in a tab that has long been hidden, so each timer is now set after a response. No test covers that, since it takes five minutes to set in.
 
 **Tests.** `console-changes.txtar`, `console-stopped.txtar` and `console-timers.txtar` in a browser, and `TestSurveyReportsNoServiceThatEndedWhileItWaited`.
+
+**Found later, by CI.** If a tab froze while a request was under way, that request's timer fired on waking, and the page said "No connection" of a sound replica. It now notes when it froze, and says "Catching up". `console-stopped.txtar` failed on that, and is unchanged.

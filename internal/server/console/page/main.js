@@ -24,7 +24,8 @@ let history = afresh(undefined);
 const pause = (time) => new Promise((resolve) => setTimeout(resolve, 1000 * time));
 
 // A browser may freeze a hidden tab, and a computer may sleep. What the page heard before then must not pass for the present.
-const sleptSince = (time) => Date.now() / 1000 - time > hiddenEvery + overdue;
+let frozenAt = 0;
+const sleptSince = (time) => frozenAt >= time || Date.now() / 1000 - time > hiddenEvery + overdue;
 
 async function get(path) {
   const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(10_000) });
@@ -121,7 +122,7 @@ async function refresh() {
   const { span } = view;
   const asked = Date.now() / 1000;
   const wanted = Math.ceil(span > history.span ? span : Math.min(Math.abs(asked - history.askedAt), span)) + overlap;
-  const late = setTimeout(showStale, 1000 * overdue, `it has been silent for ${overdue} s`);
+  const late = setTimeout(showUnanswered, 1000 * overdue, asked, `it has been silent for ${overdue} s`);
   const survey = await get(`v1/survey?seconds=${wanted}`).finally(() => clearTimeout(late));
   const lead = leadOf(survey.replicas);
   const now = seconds(lead.time) || asked; // A replica that has heard no majority knows no time.
@@ -166,7 +167,12 @@ function showOutOfDate(tone, words, ...notices) {
   show("notices", notices);
 }
 
-function showStale(why) {
+// A request that was under way when the tab froze says nothing about the replica.
+function showUnanswered(asked, why) {
+  if (frozenAt >= asked) {
+    showOutOfDate("plain", "Catching up");
+    return;
+  }
   showOutOfDate("bad", "No connection", notice("bad", "This page is out of date", `its replica does not answer: ${why}`,
     "It keeps trying. The cluster may well be serving, so open another replica's console."));
 }
@@ -179,7 +185,7 @@ async function keepRefreshing() {
   for (let began = Date.now() / 1000; ; ) {
     if (sleptSince(began)) showOutOfDate("plain", "Catching up");
     began = Date.now() / 1000;
-    await refresh().catch((error) => showStale(error.message));
+    await refresh().catch((error) => showUnanswered(began, error.message));
     await new Promise((resolve) => {
       wake = () => resolve(undefined);
       setTimeout(resolve, 1000 * ((document.hidden ? hiddenEvery : 1) - Math.abs(Date.now() / 1000 - began)));
@@ -209,7 +215,10 @@ document.getElementById("look-up").onsubmit = (event) => {
   event.preventDefault();
   lookUp(/** @type {HTMLInputElement} */ (document.getElementById("key")).value);
 };
-document.addEventListener("freeze", () => showOutOfDate("plain", "Not watching"));
+document.addEventListener("freeze", () => {
+  frozenAt = Date.now() / 1000;
+  showOutOfDate("plain", "Not watching");
+});
 document.addEventListener("resume", () => wake());
 document.addEventListener("visibilitychange", () => wake());
 keepRefreshing();
