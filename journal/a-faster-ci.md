@@ -73,6 +73,7 @@ By release 1.4.0 CI took 22 to 25 minutes, and the README's test command an hour
 | The checks that only compute run on every core, in the scheduler's idle class | The drills' twelve cores were half idle. Drills had passed at a load average of 200, so we expect no harm to them |
 
 On two cores and from empty caches, beside a run of CI, the README's command passed in 17 minutes and 39 seconds. The aim was 15.
+A whole run of CI, with a warm build cache and the machine to itself, took 1,399 s. So it is no quicker than before, with more to check. The step `race` took 884 s of that, and 15,100 processor-seconds.
 
 Every seed, limit and assertion still runs without the detector. [A review](reviews/changed-for-1.5.0.md) put back three verbs and two of the simulator's tests that we had wrongly left out.
 
