@@ -43,7 +43,7 @@ type link struct {
 
 	// All the load's lanes send on every link. If they took mu, the reader would get one turn in a dozen, and answers would pile up.
 	numbering sync.Mutex
-	sessions  sessions
+	sessions  Sessions
 	numbered  []*call // that have yet to begin
 	beginning bool    // a goroutine is seeing to them
 
@@ -72,7 +72,7 @@ type call struct {
 }
 
 func newLink(people workload.Population, method *client.Method, name uint32) *link {
-	return &link{people: people, method: method, calls: map[uint32]*call{}, sessions: sessions{serial: uint64(name) << 32, open: map[slot]session{}}}
+	return &link{people: people, method: method, calls: map[uint32]*call{}, sessions: NewSessions(uint32(name))}
 }
 
 // connect returns once every gateway is up, and keeps them so until ctx ends.
@@ -176,7 +176,7 @@ func (l *link) attempt(c *call, from int) {
 func (l *link) send(r *load.Request, done func(load.Result)) {
 	l.numbering.Lock()
 	defer l.numbering.Unlock()
-	r.Op = l.sessions.next(r.Op)
+	r.Op = l.sessions.Next(r.Op)
 	r.Op.Made = uint32(time.Now().Unix())
 	r.Args = l.people.Args(r.Op)
 	l.queue(&call{Request: r, done: done})
