@@ -1297,3 +1297,9 @@ The four voters that roll first now restart from snapshots, so they remember no 
 ## `dated.txtar` drops a note before it expects `too_late`
 
 It required the refusal of a stored call that the account [can now tell from a copy](bugs/live-session-shuts-out-stored-calls.md). It now requires that call to be served, and the same refusal once a note has been dropped.
+
+## `TestToolsH2specFindsNoFault` raced with an early answer
+
+It failed once in 36 runs. h2spec opens a GET without ending it, and then sends a faulty frame on that stream. Since a1cfa00e the server answers such a GET at once and closes the stream, as RFC 9113 allows, so the fault could come too late to be judged.
+The relay now makes a POST of those requests, which the server holds open as it used to hold a GET. All 146 cases still run. Keeping the stream open in the server was tried, but makes a client that never ends its GET wait for the close.
+The relay also reads to the end before it closes, since a reset in place of a close failed another case once in 112 runs. Then 200 runs passed.
