@@ -37,4 +37,6 @@ A replay cannot show whom a new requirement will refuse, since the log has no tr
 The door judges by the latest version that it has released, and the Go client by the latest that it has met. A call that was encoded just before the activation can run just after it, with zero.
 Closing that would put the version, or the absence, in every command. We judged that a caller whose calls all ran with zero until that moment loses nothing by one more.
 
+That did not hold for an idle Go client, which heard of a version only with an answer, so its first calls ran with zero hours later. A ping before each JSON call of an idle client would double such a caller's wait. So the replica tells its streams when the required arguments change, which is rare.
+
 Nested fields follow JSON Schema, so that the OpenAPI document says exactly what the replica checks: a struct that is left out requires nothing. `TestOpenAPIRequiresWhatTheReplicaDoes` holds the two together with an independent validator.

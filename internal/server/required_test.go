@@ -73,6 +73,27 @@ func TestJSONThatLacksARequiredArgumentNeverRuns(t *testing.T) {
 	c.want(t, `200 ...Pays money in or out."...amount`, "GET /v1/describe", "")
 }
 
+func TestAnIdleClientIsToldOfANewlyRequiredArgument(t *testing.T) {
+	t.Parallel()
+	address, _, upgrade := startStrict(t)
+	stream, err := api.NewRulebookClient(dialPlain(t, address)).Stream(t.Context())
+	must(t, err)
+	awaitDescription := func(version uint32) *api.Answers {
+		for {
+			message, err := stream.Recv()
+			if must(t, err); message.Descriptions[version] != nil {
+				return message
+			}
+		}
+	}
+	must(t, stream.Send(&api.Commands{Ping: 1}))
+	awaitDescription(1)
+	upgrade()
+	if message := awaitDescription(2); message.History == "" {
+		t.Error("the description came without its history")
+	}
+}
+
 func TestAResendKeepsItsAnswerOnceItsArgumentIsRequired(t *testing.T) {
 	t.Parallel()
 	address, goClient, upgrade := startStrict(t)
