@@ -392,6 +392,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An override let a revoked caller back in](override-lets-a-revoked-caller-back-in.md)
 - [An override ran a revoked operator's upgrade, and a revoked caller's calls](override-runs-a-revoked-operators-upgrade.md)
 - [A report that 65 requests had overtaken got 2001, and was not charged](overtaken-report-gets-2001-uncharged.md)
+- [A repeat of a refused report got 2001](repeat-is-judged-by-a-later-age.md)
 - [Overwrites that compress worse filled every disk](overwrites-that-compress-worse-fill-every-disk.md)
 - [An archiver's own abandoned upload took the room of every later snapshot](own-abandoned-upload-blocks-every-snapshot.md)
 - [A name that exceeded its pace got no answer at all, even after it had stopped](pace-debt-locks-a-name-out.md)

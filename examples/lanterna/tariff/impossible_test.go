@@ -33,6 +33,23 @@ func TestAReportOfMoreThanTimeAllowsIsRefusedAlone(t *testing.T) {
 	}
 }
 
+func TestARepeatKeepsTheVerdictsOfItsFirstCopy(t *testing.T) {
+	n := newNetwork(t)
+	n.send(n.request("initial", 7, 0, seconds(0, 30))).OK(nil)
+	tooMuch := n.request("update", 7, 1, tariff.ServiceUse{Group: 5, Service: "sms", Used: 1}, seconds(30+900+60, 0))
+	n.send(tooMuch).OK(credit(40_000, 4_960_000, tariff.Grant{}, impossible))
+	for range 2 {
+		n.wait(4 * time.Minute) // after which a new request could report as much
+		n.send(tooMuch).OK(credit(0, 4_960_000, tariff.Grant{}, impossible))
+	}
+
+	n = newNetwork(t)
+	n.send(n.request("initial", 7, 0, seconds(0, 30))).OK(nil)
+	justEnough := n.request("termination", 7, 1, seconds(30+900, 0)) // with the grant that it ends
+	n.send(justEnough).OK(credit(930*1500, 5_000_000-930*1500, tariff.Grant{}))
+	n.send(justEnough).OK(credit(0, 5_000_000-930*1500, tariff.Grant{}))
+}
+
 func TestAReportOfAllThatTimeAllowsIsCharged(t *testing.T) {
 	n := newNetwork(t)
 	n.send(n.request("initial", 7, 0, seconds(0, 30))).OK(nil)

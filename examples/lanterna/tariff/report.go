@@ -21,12 +21,14 @@ type drawing struct {
 }
 
 // draw takes what each entry has used from the grants that cover it, and ends the grants that the entries name.
-// It voids an entry that reports more than a session of that age can have used. A repeat is judged alike, and charged nothing.
-func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, age int64, repeat bool) *bill {
+// It voids an entry that reports more than a session of that age can have used. A repeat keeps those verdicts, and is charged nothing.
+func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, s *Session, p place) *bill {
+	repeat := p == repeatsTheLast
 	q := a.quotasOf(r)
 	w := &append(sdk.Slice[drawing](1), drawing{account: a, quotas: q})[0]
-	most := w.survey(age)
+	most := w.survey(s.age(r, p, a.now))
 	var ending set
+	var refused uint32
 	for i := range demands {
 		d := &demands[i]
 		if d.void {
@@ -39,7 +41,12 @@ func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, age i
 			service, used = q.recount(d, own|whole, q.meantBy(d.ServiceUse, ofGroup, withPart))
 			service %= services
 		}
-		if used > most[service] {
+		impossible := used > most[service]
+		if repeat {
+			impossible = s.refusedBefore(i, impossible)
+		}
+		if impossible {
+			refused |= bitOfEntry(i)
 			d.void, d.refusal, d.used = true, errBadUnits, 0
 			continue
 		}
@@ -76,6 +83,9 @@ func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, age i
 		excess := divide(lack+size-1, size)
 		w.excess[service] += excess
 		a.past.Spare += excess*size - lack
+	}
+	if !repeat && r.Number == s.Latest {
+		s.Refused = refused
 	}
 	for left := ending | w.shared; left != 0; left &= left - 1 {
 		one := left.oldest()

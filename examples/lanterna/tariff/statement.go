@@ -47,6 +47,7 @@ type ShownSession struct {
 	Heard         int64
 	Closed        bool
 	Prior, Opened uint32
+	Refused       uint32
 }
 
 func (a *account) statement(layout uint32) Statement {
@@ -92,7 +93,7 @@ func (a *account) shownSessions() []ShownSession {
 	for i := range a.Sessions {
 		s := &a.Sessions[i]
 		shown = append(shown, ShownSession{
-			ID: s.ID, Latest: s.Latest, Missing: s.Missing, Heard: s.Heard, Closed: s.Closed, Prior: s.Prior, Opened: s.Opened,
+			ID: s.ID, Latest: s.Latest, Missing: s.Missing, Heard: s.Heard, Closed: s.Closed, Prior: s.Prior, Opened: s.Opened, Refused: s.Refused,
 		})
 	}
 	return shown

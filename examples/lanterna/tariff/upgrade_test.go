@@ -70,9 +70,11 @@ func shown(book *sdktest.Book) (fields map[string]any) {
 	if err := json.Unmarshal([]byte(book.Call("account", `{"account": "1"}`).OK(nil).Reply.String()), &fields); err != nil {
 		panic(err)
 	}
-	for list, name := range map[string]string{"reservations": "shared", "sessions": "opened"} {
+	for list, names := range map[string][]string{"reservations": {"shared"}, "sessions": {"opened", "refused"}} {
 		for _, row := range fields[list].([]any) {
-			delete(row.(map[string]any), name)
+			for _, name := range names {
+				delete(row.(map[string]any), name)
+			}
 		}
 	}
 	return fields
