@@ -47,7 +47,7 @@ func (r *Replica) Advice() *govern.Advice { return &r.advice }
 func (r *voting) condition(v *govern.Vitals, grace int) {
 	v.Serving, v.Replaying = r.serving(), r.state() == status.Joining && r.keeper.Live() && r.lagging()
 	v.Halted = r.keeper.Phase() == state.Halted || r.keeper.Sourceless() || r.keeper.Shortage() != ""
-	v.SlowDisk, v.Reach = r.syncs.slow(), r.roster.Voters()-len(r.roster.Silent())
+	v.SlowDisk, v.Reach = r.syncs.slow(), r.reach(v)
 	v.NarrowLink = r.uplink.narrow(r.loop.Elapsed())
 	v.Unfit, v.Ending = "", ""
 	switch {
@@ -66,6 +66,19 @@ func (r *voting) condition(v *govern.Vitals, grace int) {
 	case r.compiler.Incapable(grace): // last, since an outdated voter may still lead
 		v.Ending = govern.Outdated
 	}
+}
+
+// reach counts the voters that this one exchanges packets with, given its own vitals.
+func (r *voting) reach(own *govern.Vitals) int {
+	c := govern.Cluster{Size: r.roster.Counted().Len(), Voters: r.reached[:0]}
+	if r.roster.VotesHere() {
+		c.Voters = append(c.Voters, govern.Voter{Vitals: *own})
+	}
+	for _, p := range r.roster.InReach() {
+		c.Voters = append(c.Voters, govern.Voter{Vitals: p.Report.Vitals})
+	}
+	r.reached = c.Voters
+	return c.Reach()
 }
 
 // vitals takes a reading for the next report.

@@ -92,7 +92,7 @@ func (c *Cluster) setWindow(p *Plan) (behind []*Voter) {
 	var farthest time.Duration
 	for i := range c.Voters {
 		switch v := &c.Voters[i]; {
-		case v.SlowDisk || v.Busy > saturated && v.cost() > 2*cost:
+		case v.SlowDisk || c.away(v):
 		case v.Serving && v.wait() < wait+2*ahead.Seconds(): // waiting for one that is further behind would stop the service
 			p.Pacers, costs = append(p.Pacers, v.Number), append(costs, v.cost())
 			farthest = max(farthest, c.self().RoundTrips[v.Number])

@@ -8,7 +8,10 @@ import (
 )
 
 // The averages in Vitals forget with these time constants.
-const workMemory, stallMemory = 400 * time.Millisecond, time.Second
+const workMemory, stallMemory, stoodMemory = 400 * time.Millisecond, time.Second, 2 * time.Second
+
+// longestSpell is the most that one stall counts for, so that a single pause, however long, is not taken for starvation.
+const longestSpell = 400 * time.Millisecond
 
 // Meter measures how one replica executes its log, for its Vitals.
 type Meter struct {
@@ -16,11 +19,11 @@ type Meter struct {
 	began    time.Duration // when the turn that is under way began, or 0
 
 	// Since the last reading:
-	readAt           time.Duration
-	busy, waited     time.Duration
-	commands, waits  int
-	stalls           int
-	speed, share, hz float64
+	readAt                  time.Duration
+	busy, waited, stood     time.Duration
+	commands, waits         int
+	stalls                  int
+	speed, share, hz, still float64
 }
 
 // arrival is when the log reached a batch.
@@ -63,10 +66,12 @@ func (m *Meter) End(now time.Duration, commands int) {
 // Forget notes that the state has been given up.
 func (m *Meter) Forget() { m.arrivals, m.began = nil, 0 }
 
-// Stalled notes that the whole process stood still.
-func (m *Meter) Stalled() { m.stalls++ }
+// Stalled notes that the whole process stood still for so long.
+func (m *Meter) Stalled(spell time.Duration) {
+	m.stalls, m.stood = m.stalls+1, m.stood+min(spell, longestSpell)
+}
 
-// Read fills in Speed, Busy, Wait and Stalls.
+// Read fills in Speed, Busy, Wait, Stalls and Stood.
 func (m *Meter) Read(now time.Duration, v *Vitals) {
 	if m.began != 0 {
 		m.busy, m.began = m.busy+now-m.began, now
@@ -82,8 +87,9 @@ func (m *Meter) Read(now time.Duration, v *Vitals) {
 	v.Speed = average(&m.speed, float64(m.commands), workMemory)
 	v.Busy = average(&m.share, m.busy.Seconds(), workMemory)
 	v.Stalls = average(&m.hz, float64(m.stalls), stallMemory)
+	v.Stood = average(&m.still, m.stood.Seconds(), stoodMemory)
 	if v.Wait = m.waited / time.Duration(max(m.waits, 1)); len(m.arrivals) > 0 {
 		v.Wait = max(v.Wait, now-m.arrivals[0].at)
 	}
-	m.readAt, m.busy, m.waited, m.commands, m.waits, m.stalls = now, 0, 0, 0, 0, 0
+	m.readAt, m.busy, m.waited, m.commands, m.stood, m.waits, m.stalls = now, 0, 0, 0, 0, 0, 0
 }

@@ -40,7 +40,7 @@ func (c *Cluster) shelter(p *Plan, last Plan) {
 	}
 	var better func(v *Voter) bool
 	switch {
-	case self.Ending != "":
+	case self.Ending != "" || c.starved(self):
 		better = func(*Voter) bool { return true }
 	case p.overload > 0: // the queue dwarfs any stall, and whoever took on the clients would lag next
 		return

@@ -33,7 +33,7 @@ func handOvers(leader, others float64, seconds int) (count int) {
 			rate := leader
 			for i := range meters {
 				if random.Float64() < rate/reports {
-					meters[i].Stalled()
+					meters[i].Stalled(30 * time.Millisecond)
 				}
 				var read Vitals
 				meters[i].Read(now, &read)
