@@ -63,11 +63,13 @@ func (p *packer) open(s *shape, count int) (fixed uint32) {
 }
 
 func (p *packer) values(s *shape, at uint32, count int) error {
-	fixed := int(p.open(s, count))
-	for i := range count {
-		p.numbers(s, at+uint32(i*s.size), fixed+i*s.fixed)
+	if p.numbers(s, at, p.open(s, count), count); s.flat {
+		if len(s.words) > 0 {
+			p.front = packWords(s, p.Memory, p.out, at, p.front, count)
+		}
+		return nil
 	}
-	for ; count > 0 && !s.plain; count, at = count-1, at+uint32(s.size) {
+	for ; count > 0; count, at = count-1, at+uint32(s.size) {
 		if len(s.strings) > 0 {
 			if err := p.text(s.strings, at); err != nil {
 				return err
@@ -91,25 +93,57 @@ func (p *packer) others(others []other, at uint32) error {
 	return nil
 }
 
-// numbers writes the first two parts of the value at an address. Its first part begins at fixed.
-func (p *packer) numbers(s *shape, at uint32, fixed int) {
-	value, out, front := whole(p.Memory[at:]), whole(p.out), p.front
-	for _, pair := range s.pairs {
-		w := (*[reach]byte)(bytesAt(out, front, reach))
-		x := zigzag(int64(get64(value, pair.first)))
-		le.PutUint64(w[:], x)
-		a := uint32(bits.Len64(x)+7) >> 3
-		y := zigzag(int64(get64(value, pair.second))) & pair.mask
-		le.PutUint64(w[a&15:], y)
-		b := uint32(bits.Len64(y)+7) >> 3
-		out[fixed] = byte(a | b<<4)
-		fixed, front = fixed+1, front+a+b
+// numbers writes the first two parts of count values at an address. Their first part begins at fixed.
+func (p *packer) numbers(s *shape, at, fixed uint32, count int) {
+	memory, out, front := whole(p.Memory), whole(p.out), p.front
+	for ; count > 0; count, at = count-1, at+uint32(s.size) {
+		for pairs := s.pairs; len(pairs) > 0; pairs = pairs[1:] {
+			w := (*[reach]byte)(bytesAt(out, front, reach))
+			x := zigzag(int64(get64(memory, at+pairs[0].first)))
+			le.PutUint64(w[:], x)
+			a := uint32(bits.Len64(x)+7) >> 3
+			y := zigzag(int64(get64(memory, at+pairs[0].second))) & pairs[0].mask
+			le.PutUint64(w[a&15:], y)
+			b := uint32(bits.Len64(y)+7) >> 3
+			out[fixed] = byte(a | b<<4)
+			fixed, front = fixed+1, front+a+b
+		}
+		for _, f := range s.small {
+			out[fixed] = memory[at+f.offset] & f.mask
+			fixed++
+		}
 	}
 	p.front = front
-	for _, f := range s.small {
-		out[fixed] = value[f.offset] & f.mask
-		fixed++
+}
+
+// packWords writes the third part of count flat values, and returns the new front.
+func packWords(s *shape, memory, out []byte, at, front uint32, count int) uint32 {
+	memory, out = whole(memory), whole(out)
+	for ; count > 0; count, at = count-1, at+uint32(s.size) {
+		for _, f := range s.words {
+			var v int32
+			if f.short {
+				v = int32(le.Uint16(bytesAt(memory, at+f.offset, 2)))
+				if f.signed {
+					v = int32(int16(v))
+				}
+			} else {
+				v = int32(le.Uint32(bytesAt(memory, at+f.offset, 4)))
+			}
+			if f.signed {
+				v = v<<1 ^ v>>31
+			}
+			if u := uint64(uint32(v)); u < 0x80 {
+				out[front] = byte(u)
+				front++
+			} else {
+				word, size := makeWord(u)
+				put64(out, front, word)
+				front += uint32(size)
+			}
+		}
 	}
+	return front
 }
 
 // putVarint returns where the varint ends.

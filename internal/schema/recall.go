@@ -27,6 +27,7 @@ type memo struct {
 	memory []byte // as unpacking leaves it in an arena of zeros
 	packed []byte
 	starts []starts // for each element, and for the end
+	base   uint32   // where packed begins, as the starts count
 }
 
 // starts says where an element's second and third parts begin in a packed list.
@@ -47,7 +48,7 @@ const isNew = -1
 
 // fieldBits returns a value with all the bits set that get stored, or nil if it has anything but numbers.
 func (s *shape) fieldBits() []byte {
-	if len(s.strings) > 0 || slices.ContainsFunc(s.others, func(o other) bool { return !o.kind.scalar() }) {
+	if !s.flat {
 		return nil
 	}
 	value := make([]byte, s.size)
@@ -65,14 +66,14 @@ func (s *shape) fieldBits() []byte {
 }
 
 func (g *Guest) recalls(s *shape, count int) bool {
-	return count >= shortestRecalled && g.Recall && s.bits != nil && count*s.size <= largestRecalled
+	return count >= shortestRecalled && g.Recall && s.flat && count*s.size <= largestRecalled
 }
 
 // recallValues is values, for a list that may have a memo. If it has none, it gets one.
 func (u *unpacker) recallValues(s *shape, at, count int) error {
 	memory, r := u.Memory[at:][:count*s.size], &u.recollection
 	if bytes.Count(memory, []byte{0}) < len(memory) { // The guest has scribbled here, and would find that again in the padding.
-		return u.values(s, at, count)
+		return u.values(s, at, count, nil)
 	}
 	r.clock++
 	oldest := &r.memos[0]
@@ -89,21 +90,10 @@ func (u *unpacker) recallValues(s *shape, at, count int) error {
 	}
 
 	begins, next := u.front, r.begin(s, uint32(at), count)
-	u.front += count * s.fixed
-	for i := 0; i < count && u.front <= u.back; i++ {
-		next.starts[i].numbers = uint32(u.front - begins)
-		u.numbers(s, at+i*s.size, begins+i*s.fixed)
+	if err := u.values(s, at, count, next.starts); err != nil {
+		return err
 	}
-	if next.starts[count].numbers = uint32(u.front - begins); u.front > u.back {
-		return errNotPacked
-	}
-	for i := range count {
-		next.starts[i].others = uint32(u.front - begins)
-		if err := u.others(s.others, at+i*s.size); err != nil {
-			return err
-		}
-	}
-	r.keep(oldest, memory, u.Memory[begins:u.front])
+	r.keep(oldest, memory, u.Memory, uint32(begins), uint32(u.front))
 	return nil
 }
 
@@ -114,10 +104,11 @@ func (r *recollection) begin(s *shape, at uint32, count int) *memo {
 	return &r.next
 }
 
-// keep finishes the next memo, and puts it in the place of another.
-func (r *recollection) keep(place *memo, memory, packed []byte) {
-	r.next.starts[len(r.next.starts)-1].others = uint32(len(packed))
-	r.next.memory, r.next.packed = append(r.next.memory[:0], memory...), append(r.next.packed[:0], packed...)
+// keep finishes the next memo, whose packed form lies in a part of some buffer, and puts it in the place of another.
+func (r *recollection) keep(place *memo, memory, buffer []byte, from, to uint32) {
+	next := &r.next
+	next.starts[len(next.starts)-1], next.base = starts{next.starts[0].others, to}, from
+	next.memory, next.packed = append(next.memory[:0], memory...), append(next.packed[:0], buffer[from:to]...)
 	*place, r.next = r.next, *place
 }
 
@@ -176,32 +167,30 @@ func (p *packer) recallValues(s *shape, at uint32, count int) error {
 	}
 	begins, next := p.open(s, count), r.begin(s, at, count)
 	for _, c := range r.matches {
-		fixed, here := int(begins)+c.first*s.fixed, p.front-begins
-		if next.starts[c.first].numbers = here; c.old == isNew {
-			p.numbers(s, at+uint32(c.first*s.size), fixed)
+		fixed := begins + uint32(c.first*s.fixed)
+		if next.starts[c.first].numbers = p.front; c.old == isNew {
+			p.numbers(s, at+uint32(c.first*s.size), fixed, 1)
 			continue
 		}
 		was, now := m.starts[c.old:][:c.count+1], next.starts[c.first:][:c.count]
-		for i := range now {
-			now[i].numbers = here + was[i].numbers - was[0].numbers
+		for i, moved := 0, p.front-was[0].numbers; i < len(now); i++ {
+			now[i].numbers = was[i].numbers + moved
 		}
 		copy(p.out[fixed:], m.packed[c.old*s.fixed:][:c.count*s.fixed])
-		p.front += uint32(copy(p.out[p.front:], m.packed[was[0].numbers:was[c.count].numbers]))
+		p.front += uint32(copy(p.out[p.front:], m.packed[was[0].numbers-m.base:was[c.count].numbers-m.base]))
 	}
-	next.starts[count].numbers = p.front - begins
 	for _, c := range r.matches {
-		here := p.front - begins
-		if next.starts[c.first].others = here; c.old == isNew {
-			_ = p.others(s.others, at+uint32(c.first*s.size)) // Numbers cannot fail.
+		if next.starts[c.first].others = p.front; c.old == isNew {
+			p.front = packWords(s, p.Memory, p.out, at+uint32(c.first*s.size), p.front, 1)
 			continue
 		}
 		was, now := m.starts[c.old:][:c.count+1], next.starts[c.first:][:c.count]
-		for i := range now {
-			now[i].others = here + was[i].others - was[0].others
+		for i, moved := 0, p.front-was[0].others; i < len(now); i++ {
+			now[i].others = was[i].others + moved
 		}
-		p.front += uint32(copy(p.out[p.front:], m.packed[was[0].others:was[c.count].others]))
+		p.front += uint32(copy(p.out[p.front:], m.packed[was[0].others-m.base:was[c.count].others-m.base]))
 	}
-	r.keep(m, memory, p.out[begins:p.front])
+	r.keep(m, memory, p.out, begins, p.front)
 	m.clean(r.matches)
 	return nil
 }
