@@ -79,12 +79,13 @@ func (a *account) openBacklog() {
 	*b = backlog{
 		Opened:    uint32(a.now),
 		Forgotten: clone(a.past.Events.Forgotten),
-		Known:     sdk.Slice[byte]((len(a.Events) + len(traces)) * fingerprintSize),
+		Known:     sdk.Slice[byte]((len(a.Events) + traces.count()) * fingerprintSize),
 	}
 	for _, e := range a.Events {
 		b.learn(fingerprint(e.Session, e.Number, e.At))
 	}
-	for i := range traces {
-		b.learn(fingerprint(traces[i].Name, traces[i].Detail, traces[i].At))
+	for ; traces.any(); traces = traces.rest() {
+		t := traces.first()
+		b.learn(fingerprint(t.Name, t.Detail, t.At))
 	}
 }

@@ -65,9 +65,8 @@ func (a *account) checkEventIsNew(r *CreditRequest) error {
 	}
 	var unpaid error
 	p := a.past
-	traces := p.Events.Traces
-	for i := range traces {
-		t := &traces[i]
+	for list := p.Events.Traces.from(r.Session, unpaidMark); list.any(); list = list.rest().from(r.Session, unpaidMark) {
+		t := list.first()
 		switch mark := t.Name ^ r.Session; {
 		case mark != 0 && mark != unpaidMark, t.Detail != r.Number, !r.mayRepeat(t.At, t.Undated):
 		case mark == unpaidMark:

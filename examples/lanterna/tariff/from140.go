@@ -111,9 +111,9 @@ func (old *layout1Of140) hasPast() bool {
 func (old *layout1Of140) past(now int64) past {
 	p := past{Kept: old.Kept, Brief: old.Brief, Undated: old.Undated, Earlier: old.Earlier, Inherited: old.Inherited}
 	p.Notes.Horizon = old.Dated
-	traces := sdk.Slice[trace](len(old.Unordered))
+	traces := traces(sdk.Slice[byte](len(old.Unordered) * traceSize))
 	for _, t := range old.Unordered {
-		traces = append(traces, trace{t.Session, t.Number, t.At, t.Undated})
+		traces = traces.with(trace{t.Session, t.Number, t.At, t.Undated})
 	}
 	if len(old.Remainders) > 0 && old.Remainders[0].Heard == old.seal() {
 		p.readMemo(old.Remainders, traces)
@@ -138,10 +138,10 @@ func (old *layout1Of140) seal() int64 {
 }
 
 // readMemo reads the rows in which release 1.4.0 stored a past, in the form of sessions. After the first, a row's Missing tells its kind.
-func (p *past) readMemo(rows []sessionOf140, traces []trace) {
+func (p *past) readMemo(rows []sessionOf140, traces traces) {
 	const backlogRow, fingerprintRow, fingerprintsInRow = 4, 5, 6
 	first := &rows[0]
-	p.Events.Traces, p.Requests.Traces = traces[:first.Latest], traces[first.Latest:]
+	p.Events.Traces, p.Requests.Traces = traces[:first.Latest*traceSize], traces[first.Latest*traceSize:]
 	p.Caller, p.Adopted = first.Missing, first.Prior
 	lists := [...]*dates{&p.Events.Forgotten, &p.Requests.Forgotten, &p.Foreign, &p.Backlog.Forgotten}
 	for _, list := range lists {
@@ -164,7 +164,7 @@ func (p *past) readMemo(rows []sessionOf140, traces []trace) {
 
 // adopt makes a past for an account that the rules of an earlier release served last. Those noted neither the dates that they forgot
 // nor their caller, so all is taken to be forgotten that may be, and no receipt is trusted for it.
-func (p *past) adopt(old *layout1Of140, traces []trace, now int64) {
+func (p *past) adopt(old *layout1Of140, traces traces, now int64) {
 	upTo := func(last uint32) dates {
 		if last == 0 {
 			return nil
@@ -175,7 +175,7 @@ func (p *past) adopt(old *layout1Of140, traces []trace, now int64) {
 	if len(old.Events) == eventsShown {
 		lastEvent = max(lastEvent, old.Events[0].At)
 	}
-	p.Events = memory{traces[:min(len(traces), mostTraces)], upTo(lastEvent)}
+	p.Events = memory{traces[:min(len(traces), mostTraces*traceSize)], upTo(lastEvent)}
 	p.Requests.Forgotten, p.Foreign = upTo(old.Dated), upTo(old.Dated)
 	p.Adopted = min(old.Dated, uint32(now+clockLead))
 }

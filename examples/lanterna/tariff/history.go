@@ -2,7 +2,7 @@
 //
 // This file is the tariff's history, and most changes are an entry in it. The arithmetic on one
 // account is in account.go and usage.go, and for credit control in credit.go and the files that it calls on: sessions.go, events.go,
-// past.go, backlog.go, notes.go, quota.go, report.go and grant.go. It knows nothing of how accounts are stored. methods.go offers it to clients,
+// past.go, traces.go, backlog.go, notes.go, quota.go, report.go and grant.go. It knows nothing of how accounts are stored. methods.go offers it to clients,
 // and layouts.go holds the stored forms and their conversions. What v6 adds is in business.go, activity.go, plans.go, sims.go and jobs.go.
 // Clusters that began on an earlier release need lineage.go and from140.go.
 //

@@ -46,25 +46,14 @@ type past struct {
 
 // A memory holds the requests of one sort.
 type memory struct {
-	Traces    []trace // in the order in which they came
-	Forgotten dates   // of those whose traces have gone
-}
-
-// A trace is what stays of a request. See traceOfEvent and traceOfRequest.
-type trace struct {
-	Name    uint64 // what it is found by
-	Detail  uint32 // what a copy has too
-	At      uint32 // its date, or if it had none, when it ran
-	Undated bool
+	Traces    traces // in the order in which they came
+	Forgotten dates  // of those whose traces have gone
 }
 
 // recall points the account at its past, which it starts if there is none.
 func (a *account) recall() {
 	if len(a.Past) == 0 {
-		a.Past = append(sdk.Slice[past](1), past{
-			Events:   memory{Traces: sdk.Slice[trace](1)},
-			Requests: memory{Traces: sdk.Slice[trace](1)},
-		})
+		a.Past = sdk.Slice[past](1)[:1]
 	}
 	a.past = &a.Past[0]
 }
@@ -123,18 +112,22 @@ func (a *account) traceRequest(t trace) { a.past.Requests.add(t, requestsLast, a
 
 // add drops the first traces while they are too old or too many, and appends t. It returns when the last ran that it dropped with no date.
 func (m *memory) add(t trace, life, now int64) (undated uint32) {
-	for range min(mostDropped, len(m.Traces)) {
-		first := &m.Traces[0]
-		if len(m.Traces) < mostTraces && int64(first.At)+life > now {
+	kept := m.Traces
+	for range min(mostDropped, kept.count()) {
+		at := kept.date()
+		if len(kept) < mostTraces*traceSize && int64(at)+life > now {
 			break
 		}
-		if first.Undated {
-			undated = max(undated, first.At)
+		if kept.first().Undated {
+			undated = max(undated, at)
 		}
-		m.Forgotten = m.Forgotten.with(first.At, now)
-		m.Traces = m.Traces[1:]
+		m.Forgotten, kept = m.Forgotten.with(at, now), kept.rest()
 	}
-	m.Traces = append(m.Traces, t)
+	room := m.Traces
+	if cap(room) < len(kept)+traceSize {
+		room = sdk.Slice[byte](len(kept) + traceSize)
+	}
+	m.Traces = append(room[:0], kept[:kept.count()*traceSize]...).with(t)
 	return undated
 }
 
@@ -177,9 +170,8 @@ func (a *account) datesAhead() span {
 		}
 	}
 	for _, m := range [...]*memory{&a.past.Events, &a.past.Requests} {
-		traces := m.Traces
-		for i := range traces {
-			if at := traces[i].At; at > now {
+		for list := m.Traces; list.any(); list = list.rest() {
+			if at := list.date(); at > now {
 				from, to = min(from, at), max(to, at)
 			}
 		}
