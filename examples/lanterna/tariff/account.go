@@ -126,7 +126,9 @@ func entry(bundles *[]Bundle, offer uint8) *Bundle {
 	for i < len(*bundles) && (*bundles)[i].Offer < offer {
 		i++
 	}
-	if i == len(*bundles) || (*bundles)[i].Offer != offer {
+	if i == len(*bundles) { // as in every conversion, for less fuel than inserting
+		*bundles = append(*bundles, Bundle{Offer: offer})
+	} else if (*bundles)[i].Offer != offer {
 		*bundles = slices.Insert(*bundles, i, Bundle{Offer: offer})
 	}
 	return &(*bundles)[i]

@@ -86,8 +86,10 @@ func (r *layout3) account() account {
 	return a
 }
 
-func toLayout2(_ string, old *layout1, activated int64) layout2 {
-	r := layout2{layout1: *old, Rollover: sdk.Slice[Bundle](len(offers))}
+// A conversion fills in its result where it stands. A literal would cost two more copies of the record.
+func toLayout2(_ string, old *layout1, activated int64) (r layout2) {
+	r.layout1 = *old
+	r.Rollover = sdk.Slice[Bundle](len(offers))
 	a := r.account()
 	a.now = seconds(activated)
 	a.refineMoney()
@@ -95,8 +97,8 @@ func toLayout2(_ string, old *layout1, activated int64) layout2 {
 	return r
 }
 
-func toLayout3(_ string, old *layout2, activated int64) layout3 {
-	r := layout3{layout2: *old}
+func toLayout3(_ string, old *layout2, activated int64) (r layout3) {
+	r.layout2 = *old
 	a := r.account()
 	a.now = seconds(activated)
 	a.startLoyalty()
