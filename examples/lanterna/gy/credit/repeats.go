@@ -27,7 +27,7 @@ func repeatedIn(request diameter.AVPs) diameter.AVP {
 
 // differing finds an AVP that has another value than the first of its attribute.
 func differing(list diameter.AVPs, attributes ...diameter.Attribute) diameter.AVP {
-	for _, a := range attributes {
+	for a := range list.Repeated(attributes...) {
 		var first diameter.AVP
 		for v := range list.All(a) {
 			if first = first.Or(v); !bytes.Equal(v.Data(), first.Data()) {
@@ -51,7 +51,7 @@ func secondCounter(entry diameter.AVPs) diameter.AVP {
 }
 
 func second(list diameter.AVPs, attributes ...diameter.Attribute) diameter.AVP {
-	for _, a := range attributes {
+	for a := range list.Repeated(attributes...) {
 		count := 0
 		for v := range list.All(a) {
 			if count++; count == 2 {

@@ -196,6 +196,29 @@ func (list AVPs) All(a Attribute) iter.Seq[AVP] {
 	}
 }
 
+// Repeated yields, in order, those of some attributes that may occur twice in the list. It takes one pass, and seldom yields any other.
+func (list AVPs) Repeated(attributes ...Attribute) iter.Seq[Attribute] {
+	return func(yield func(Attribute) bool) {
+		repeats := list.repeats()
+		for _, a := range attributes {
+			if repeats>>(a.Code%64)&1 != 0 && !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+// repeats has a bit for each code, modulo 64, that occurs twice.
+func (list AVPs) repeats() (twice uint64) {
+	var once uint64
+	for at := 0; at < len(list); {
+		header := binary.BigEndian.Uint64(list[at:])
+		bit := uint64(1) << (header >> 32 % 64)
+		once, twice, at = once|bit, twice|once&bit, at+padded(int(header&0xffffff))
+	}
+	return twice
+}
+
 // Find returns the first AVP of an attribute, or nil.
 func (list AVPs) Find(a Attribute) AVP {
 	v, _ := list.cut(a)
