@@ -178,6 +178,9 @@ type runCommand struct {
 	// SharedCores keeps the load from taking the replicas' cores. It is off because either side may then be short while the other idles.
 	// Set it to measure what a given number of cores can do. Its gain was not measured. See journal/the-gains-together.md.
 	SharedCores uint `xor:"cores" placeholder:"N" help:"Pin all replicas to the same N cores, and the drill to the rest. Needs taskset."`
+	// Profiles shows where the voters' time goes. It is off because sampling disturbs the waits.
+	// Set it to renew the profile that guides a release's build. It gains no speed itself. See journal/a-guided-build.md.
+	Profiles string `placeholder:"DIR" help:"Write each voter's processor profile of the load into this folder."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -191,7 +194,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	options := c.options(file)
 	debug.SetGCPercent(200) // the check makes much garbage, and each collection marks the whole model
 	options.Voters, options.Source, options.Timeout, options.TimeoutPercent = c.Voters, c.Source, c.Timeout, c.TimeoutPercent
-	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
+	options.KeepLogs, options.Observers, options.Profiles = c.KeepLogs, int(c.Observers), c.Profiles
 	options.Pinning = rig.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
 	options.Via = c.via(nil) // the drill starts its own gateways
 	// Or the kernel writes what an earlier build left, minutes later, and every replica waits. See journal/the-lone-slow-window.md.

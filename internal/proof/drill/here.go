@@ -43,7 +43,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	d.cluster, err = shop.Start(ctx, rig.Options{
 		LinkWithinSites: slices.ContainsFunc(o.File.Events, isolatesOne),
 		Rules:           o.File.First().String(),
-		Voters:          o.Voters, Observers: o.Observers, Clients: o.File.Clients, Pinning: o.Pinning,
+		Voters:          o.Voters, Observers: o.Observers, Clients: o.File.Clients, Pinning: o.Pinning, Profiled: o.Profiles != "",
 		OnCrash: func(name string, err error) { d.violations.Addf("crash", "replica %s ended by itself: %v", name, err) },
 	})
 	if err != nil {

@@ -24,6 +24,7 @@ type Replica struct {
 	process *Process
 	threads int
 	gateway bool
+	pprof   int // its port for profiles, if it has one
 
 	mu            sync.Mutex
 	kills, pauses int
