@@ -312,6 +312,7 @@ func (g *rehearsalGroup) perform() {
 func (g *rehearsalGroup) judge(accounts []*Plan) *Plan {
 	p := plan.Judge(accounts)
 	p.Guard(plan.Safeguards{KeepIfRoom: g.options.KeepIfRoom, Discard: g.options.Discard})
+	p.LimitEffect(*cmp.Or(g.options.MaxEffect, new(float64(plan.UsualMaxEffect))))
 	for _, why := range g.dropped {
 		p.Warn("the rehearsal went on without " + why)
 	}

@@ -45,6 +45,8 @@ type UpgradeOptions struct {
 	KeepIfRoom bool
 	// Discard names the fields whose values a rewrite may destroy for good. Rehearse blocks one that would destroy any other.
 	Discard []string
+	// MaxEffect is the percentage by which Rehearse lets a method's effect on a total change. The default is plan.UsualMaxEffect.
+	MaxEffect *float64
 	// Rehearsal is kept with the version, to say what came of rehearsing it.
 	Rehearsal string
 	// Probation replaces the usual terms, by which 100 of the first 10,000 calls may fail.

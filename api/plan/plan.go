@@ -5,6 +5,7 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/big"
@@ -246,6 +247,8 @@ type Flow struct {
 	New  *big.Int `json:"new"`
 	// Differ counts the calls that move it by another amount, so a loss cannot hide behind a gain.
 	Differ int `json:"differ"`
+	// Gross adds up what each call moved at each key under the active rules, whichever way. Timers have none, and nor has a plan of release 1.4.0.
+	Gross *big.Int `json:"gross,omitempty"`
 }
 
 // AddFlow adds to the list's flow of the same name. A total that never moves gets none.
@@ -261,6 +264,9 @@ func AddFlow(list []Flow, more Flow) []Flow {
 	list[i].Old.Add(list[i].Old, more.Old)
 	list[i].New.Add(list[i].New, more.New)
 	list[i].Differ += more.Differ
+	if more.Gross != nil {
+		list[i].Gross = new(big.Int).Add(cmp.Or(list[i].Gross, new(big.Int)), more.Gross)
+	}
 	return list
 }
 

@@ -103,6 +103,9 @@ func (c *upgradeCommand) Validate() error {
 	if c.Rules == "" && len(c.Sheets) == 0 {
 		return errors.New(`expected "<rules>", or --sheet NAME=FILE`)
 	}
+	if c.MaxEffect != nil && c.SkipRehearsal {
+		return errors.New("--max-effect is judged by the rehearsal, so it cannot go with --skip-rehearsal")
+	}
 	return nil
 }
 

@@ -226,7 +226,7 @@ func (f *forecaster) compare(into *forecast) error {
 	var moved [2][]big.Int
 	for i, v := range []*future{&f.old, &f.next} {
 		var err error
-		if moved[i], err = f.movement(&v.counter, []change{{before: v.first, after: v.record}}); err != nil {
+		if moved[i], _, err = f.movement(&v.counter, []change{{before: v.first, after: v.record}}); err != nil {
 			return err
 		}
 	}

@@ -73,8 +73,9 @@ func (p *runner) count(c *counter, r table.Record) (result sandbox.Result, err e
 	return result, err
 }
 
-// movement returns how far some changes move each total. An entry that cannot be counted has no share.
-func (p *runner) movement(c *counter, changes []change) ([]big.Int, error) {
+// movement returns how far some changes move each total, and how far they would if all went one way. An entry that cannot be counted has no share.
+func (p *runner) movement(c *counter, changes []change) (net, gross []big.Int, err error) {
+	net, gross = make([]big.Int, len(c.Shares)), make([]big.Int, len(c.Shares))
 	moved := make([]big.Int, len(c.Shares))
 	tally := func(r table.Record, op func(z, x, y *big.Int) *big.Int) error {
 		if !exists(r) || len(moved) == 0 {
@@ -90,10 +91,15 @@ func (p *runner) movement(c *counter, changes []change) ([]big.Int, error) {
 	}
 	for _, change := range changes {
 		if err := cmp.Or(tally(change.after, (*big.Int).Add), tally(change.before, (*big.Int).Sub)); err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		for i := range moved {
+			net[i].Add(&net[i], &moved[i])
+			gross[i].Add(&gross[i], moved[i].Abs(&moved[i]))
+			moved[i].SetInt64(0)
 		}
 	}
-	return moved, nil
+	return net, gross, nil
 }
 
 func flowOf(total string, old, next *big.Int) plan.Flow {

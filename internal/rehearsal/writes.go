@@ -104,7 +104,7 @@ func (s *lockstep) close() {
 
 func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 	var keys []string
-	var moved [2][]big.Int
+	var moved, gross [2][]big.Int
 	var events [2][]emitted
 	for i, version := range []*side{&s.old, &s.next} {
 		a, err := version.call(call)
@@ -119,13 +119,15 @@ func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 	}
 	for i, version := range []*side{&s.old, &s.next} {
 		var err error
-		if moved[i], err = s.movement(&version.counter, s.countable(version.changes)); err != nil {
+		if moved[i], gross[i], err = s.movement(&version.counter, s.countable(version.changes)); err != nil {
 			return err
 		}
 	}
 	s.events.compare(events[0], events[1])
 	for i, name := range s.totals {
-		m.Totals = plan.AddFlow(m.Totals, flowOf(name, &moved[0][i], &moved[1][i]))
+		flow := flowOf(name, &moved[0][i], &moved[1][i])
+		flow.Gross = &gross[0][i]
+		m.Totals = plan.AddFlow(m.Totals, flow)
 	}
 
 	differs := false

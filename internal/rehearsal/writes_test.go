@@ -101,8 +101,8 @@ func TestThePlanShowsWhatCallsWrite(t *testing.T) {
 		methods = append(methods, fmt.Sprint(m.Name, m.Moves, string(must(json.Marshal(m.Totals)))))
 	}
 	wantMethods := []string{
-		`add[][{"name":"money","old":7,"new":700,"differ":1}]`, `check[{declined ok  1}]null`,
-		`close[][{"name":"money","old":-1,"new":0,"differ":1}]`, `give[]null`, `set[][{"name":"money","old":1,"new":1,"differ":0}]`,
+		`add[][{"name":"money","old":7,"new":700,"differ":1,"gross":7}]`, `check[{declined ok  1}]null`,
+		`close[][{"name":"money","old":-1,"new":0,"differ":1,"gross":1}]`, `give[]null`, `set[][{"name":"money","old":1,"new":1,"differ":0,"gross":1}]`,
 	}
 	if !slices.Equal(methods, wantMethods) {
 		t.Errorf("got  %s\nwant %s", methods, wantMethods)
