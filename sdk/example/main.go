@@ -26,11 +26,37 @@ func add(tx sdk.Tx[Account], change Change) (Account, error) {
 	return *account, nil
 }
 
+// An Adjustment is what an account is owed after a wrong price. `rulebook replay --refunds` writes these.
+type Adjustment struct {
+	Account  string `rulebook:"required"`
+	Amount   int64  `rulebook:"required"`
+	Incident string `rulebook:"required"`
+}
+
+// adjust remembers each payment in an empty record of its own. A job over all accounts should pass over those keys.
+func adjust(tx sdk.Tx[Account], owed Adjustment) (Account, error) {
+	account, _ := tx.Get(owed.Account)
+	note := "the incident " + owed.Incident + " is settled for the account " + owed.Account
+	if _, settled := tx.Get(note); settled {
+		return *account, errors.New("already_adjusted")
+	}
+	if owed.Amount <= 0 || account.Balance+owed.Amount < account.Balance {
+		return *account, errors.New("bad_amount")
+	}
+	account.Balance += owed.Amount
+	tx.Put(owed.Account, account)
+	tx.Put(note, &Account{})
+	return *account, nil
+}
+
 func init() {
 	sdk.Register(sdk.Rules[Account]{
 		Name: "bank", Label: "v1", Layout: 1,
-		Methods: []sdk.Method[Account]{sdk.Write("add", "Pays money in or out.", add)},
-		Totals:  []sdk.Total[Account]{sdk.Sum("money", func(a *Account) int64 { return a.Balance })},
+		Methods: []sdk.Method[Account]{
+			sdk.Write("add", "Pays money in or out.", add),
+			sdk.Write("adjust", "Pays what is owed for an incident, once.", adjust),
+		},
+		Totals: []sdk.Total[Account]{sdk.Sum("money", func(a *Account) int64 { return a.Balance })},
 	})
 }
 

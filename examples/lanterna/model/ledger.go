@@ -23,7 +23,7 @@ import (
 // Ledger holds every account and the active version. Read-only commands and comparisons may run
 // concurrently, and so may commands that share no account and open none, except by provision within
 // the numbers given to NewFor. From v6 they must share no IMSI either: provision may draw one twice,
-// and swap_sim changes the account that it takes one back from. Anything else needs the ledger to itself.
+// and swap_sim changes the account that it takes one back from. Anything else, adjust included, needs the ledger to itself.
 type Ledger struct {
 	// Publish, if it is set, is told of every step and event. Calls for different keys may be concurrent.
 	Publish func(Line)
@@ -35,6 +35,7 @@ type Ledger struct {
 	nextDue   atomic.Int64  // no account's timer is earlier than this second
 	sims      sims
 	opened    map[string]*account
+	settled   map[settlement]bool
 	size      atomic.Int64
 
 	// Provisioned accounts are in pages, by number / pageSize.
@@ -51,7 +52,7 @@ type activation struct {
 
 // New returns an empty ledger on v1.
 func New() *Ledger {
-	l := &Ledger{version: Version{Number: 1}, opened: map[string]*account{}, pages: map[uint64]*page{}}
+	l := &Ledger{version: Version{Number: 1}, opened: map[string]*account{}, settled: map[settlement]bool{}, pages: map[uint64]*page{}}
 	l.sims = sims{byIMSI: map[string]sim{}, seeded: map[uint64]uint64{}, forget: map[string]int64{}, former: map[string]string{}}
 	l.nextDue.Store(never)
 	return l
@@ -124,6 +125,7 @@ func (l *Ledger) Clone() *Ledger {
 	c.size.Store(l.size.Load())
 	c.nextDue.Store(l.nextDue.Load())
 	l.sims.copyTo(&c.sims)
+	maps.Copy(c.settled, l.settled)
 	for name, a := range l.opened {
 		c.opened[name] = new(*a)
 	}
@@ -137,7 +139,7 @@ func (l *Ledger) Clone() *Ledger {
 // Equal reports whether two ledgers have the same version and the same accounts, and so will
 // answer alike for ever.
 func (l *Ledger) Equal(other *Ledger) bool {
-	if l.version != other.version || l.Len() != other.Len() || !l.sims.equal(&other.sims) {
+	if l.version != other.version || l.Len() != other.Len() || !l.sims.equal(&other.sims) || !maps.Equal(l.settled, other.settled) {
 		return false
 	}
 	for name := range l.Names() {

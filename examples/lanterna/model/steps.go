@@ -92,7 +92,9 @@ func (l *Ledger) visitAll(visit func(name string, a *account)) {
 	visitPage := func(index uint64) {
 		var a account
 		for n := index * pageSize; n < (index+1)*pageSize; n++ {
-			visitNamed(strconv.FormatUint(n, 10), &a)
+			if name := strconv.FormatUint(n, 10); l.opened[name] == nil {
+				visitNamed(name, &a)
+			}
 		}
 	}
 	for name := range l.opened {

@@ -12,7 +12,7 @@ CREATE TABLE accounts (line TEXT);
 .mode line
 
 -- Layout 1 stores millionths. Later ones store billionths, and have the field "rollover".
-SELECT count(*) FILTER (WHERE length(line ->> 'key') <= 32) AS accounts, -- The gateways' terms have a longer key.
+SELECT count(*) FILTER (WHERE length(line ->> 'key') <= 32) AS accounts, -- The gateways' terms and settled incidents have longer keys.
        sum((line ->> '$.record.balance') / iif(line -> '$.record.rollover' IS NULL, 1, 1000)) AS money
 FROM accounts
 WHERE line ->> 'record' IS NOT NULL; -- A SIM has a line too.

@@ -17,7 +17,7 @@ type Warning struct{ Days, Seconds uint32 }
 func (o *office) goodwill(e sdk.Entry, g Goodwill) {
 	record, a := o.accountIn(e)
 	area := record.Postcode[:min(len(record.Postcode), len(g.Postcode))]
-	if area != g.Postcode || !validAmount(g.Amount) || e.Key() == TermsKey {
+	if area != g.Postcode || !validAmount(g.Amount) || len(e.Key()) > maxName {
 		return
 	}
 	if err := a.takeIn(&a.Credited, g.Amount); err != nil {
@@ -30,7 +30,7 @@ func (o *office) goodwill(e sdk.Entry, g Goodwill) {
 
 func (o *office) giveNotice(e sdk.Entry, w Warning) {
 	_, a := o.accountIn(e)
-	if max(a.OpenedAt, a.ToppedUpAt)+int64(w.Days)*day > a.now || e.Key() == TermsKey {
+	if max(a.OpenedAt, a.ToppedUpAt)+int64(w.Days)*day > a.now || len(e.Key()) > maxName {
 		return
 	}
 	ends := a.now + min(max(int64(w.Seconds), shortestNotice), year)

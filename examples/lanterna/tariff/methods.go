@@ -55,6 +55,7 @@ func rulesOf[R, S any](
 		sdk.Write("buy", "Buys a bundle, such as data-week.", b.buy),
 		sdk.Write("transfer", "Moves money to another account.", b.transfer),
 		sdk.Write("refund", "Gives back money that was spent.", b.refund),
+		sdk.Write("adjust", "Pays what an account is owed for an incident, such as a wrong price, and never twice.", b.adjust),
 		sdk.Write("provision", "Opens up to 32 consecutive accounts, made up from a seed.", provision),
 		sdk.Read("balance", "Returns the balance, in millionths.", b.balance),
 		sdk.Read("account", "Returns every field of an account.", statement),

@@ -2,7 +2,7 @@ package tariff
 
 import "example.com/rulebook/sdk"
 
-// TermsKey is the key of the one record that is no account. It holds a hash of the settings by which the gateways price, whatever their callers' names.
+// TermsKey is the key of a record that is no account. It holds a hash of the settings by which the gateways price, whatever their callers' names.
 // It is too long for an account's name, so no version lets any other call reach it.
 const TermsKey = "the terms of the Diameter gateways"
 

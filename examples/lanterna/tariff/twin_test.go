@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,7 +157,9 @@ func (w *twin) compareFeeds() {
 	w.book.ResumeTimers()
 	fed := map[string][]string{}
 	for _, s := range w.book.Steps() {
-		addLine(fed, "steps of "+s.Key, s.Name+s.Reason, s.Time, nil)
+		if passedOver := strings.HasPrefix(s.Key, "the incident ") && strings.HasPrefix(s.Name, "job:") && s.Reason == ""; !passedOver {
+			addLine(fed, "steps of "+s.Key, s.Name+s.Reason, s.Time, nil)
+		}
 	}
 	for _, e := range w.book.Events() {
 		var value model.Notice
