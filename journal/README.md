@@ -27,6 +27,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 
 - [Migrating without closing](convert-on-touch.md): converting on touch, against refusing and against stopping the world.
 - [Rehearsing an upgrade](rehearsal.md): real commands on the state that they met, and what blocks.
+- [Limiting a price change](limiting-a-price-change.md): each method alone, why 75%, and what a handful of calls may do.
+- [Replay under other rules](replay-under-other-rules.md): what a refund means, how it is paid once, and running the other course on all cores.
 - [What a rehearsal compares](what-a-rehearsal-compares.md): writes, outcomes and totals, and when it blocks.
 - [Keeping old rows by default](keeping-old-rows-by-default.md): when a rewrite keeps them, and when the operator must name what may go.
 - [A shadow for probation](a-shadow-for-probation.md): how level 5 tells an old flaw from a row that new rules spoilt.

@@ -157,13 +157,15 @@ func loadArchive(ctx context.Context, out *output, a *archive.Archive, until nod
 	return state, nil
 }
 
+const unsignedWarning = "Warning: this rests on a part of the archive that is not signed, as none was before release 1.5.0. " +
+	"Whoever could write to the store could have forged it."
+
 // advance fails unless the archive reaches the bound, and then says what can be had instead.
 func advance(ctx context.Context, out *output, state *archive.State, until node.Until, emit node.Emit) error {
 	reached, err := state.Advance(ctx, until, emit)
 	_, flawed := errors.AsType[*archive.Flaw](err)
 	if err == nil && state.Unsigned() {
-		out.say("Warning: this rests on a part of the archive that is not signed, as none was before release 1.5.0. " +
-			"Whoever could write to the store could have forged it.")
+		out.say(unsignedWarning)
 	}
 	switch {
 	case isUnsigned(err):

@@ -18,7 +18,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/table"
-	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/size"
 )
 
@@ -54,8 +53,8 @@ func Write(ctx context.Context, w io.Writer, state io.Reader, instant int64, com
 		return nil, err
 	}
 	defer listing.Close()
-	loader := &programs{level: listing.Catalog.Level, byHash: map[protocol.Hash]*sandbox.Program{}}
-	defer loader.close()
+	loader, unload := NewLoader(listing.Catalog.Level)
+	defer unload()
 	if s := listing.Catalog.Schedule; s.Pending() && s.Replaces == listing.Catalog.Active().Number {
 		instant = min(instant, s.At-1) // Later timers belong to a version that this state does not have.
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/size"
 )
@@ -13,6 +14,12 @@ type programs struct {
 	level  int
 	mu     sync.Mutex
 	byHash map[protocol.Hash]*sandbox.Program
+}
+
+// NewLoader returns a loader for any number of goroutines, which keeps every program until it is closed. Most are to run at a format level.
+func NewLoader(level int) (_ lifecycle.Loader, close func()) {
+	ps := &programs{level: level, byHash: map[protocol.Hash]*sandbox.Program{}}
+	return ps, ps.close
 }
 
 // Load implements machine.Loader.

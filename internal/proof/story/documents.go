@@ -71,6 +71,10 @@ func scriptOf(document string) string {
 				fmt.Fprintf(&script, "start gy %s\nawait gy.log '^ready'\n", command)
 			case strings.Contains(command, "rulebook dev"): // it has a terminal of its own
 				fmt.Fprintf(&script, "start dev %s --port $P0\nawait dev.log '^ready(.*\\n){4}'\n", command)
+			case strings.HasPrefix(command, "rulebook archive "):
+				fmt.Fprintf(&script, "start archiver %s\nawait archiver.log '^ready'\n", command)
+			case strings.HasPrefix(command, "rulebook replay --archive "): // its own wait for the archiver is too short for a busy machine
+				fmt.Fprintf(&script, "archived %s $A0\nexec %s\n", strings.Fields(command)[3], command)
 			case strings.HasPrefix(command, "curl"), strings.HasPrefix(command, "cd "):
 				fmt.Fprintln(&script, command)
 			default:

@@ -37,7 +37,7 @@ var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []stri
 	"remember": remember, "no-alarm": noAlarm,
 	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp, "revoke-busy": revokeBusy,
 	"build-release": buildRelease, "broker": broker, "delivered": delivered, "announced": announced,
-	"shows": shows, "edit": edit, "pause": pause, "occupy": occupy,
+	"shows": shows, "edit": edit, "pause": pause, "occupy": occupy, "archived": archived,
 }
 
 type processesKey struct{}

@@ -1,0 +1,132 @@
+package rerate_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/model"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/rerate"
+)
+
+// A carrier keeps two of Lanterna's independent models beside its ledger: of what happened, and of what should have.
+type carrier struct {
+	*ledger
+	*rand.Rand
+	was, should *model.Ledger
+}
+
+const subscribers = 192
+
+func lanterna(t *testing.T, version int) rerate.Rules {
+	return built(t, fmt.Sprint("../../examples/lanterna/v", version))
+}
+
+func (c *carrier) send(args model.Args) {
+	at, r := time.Unix(0, c.now), c.call(args.Method(), args)
+	c.was.Advance(at)
+	c.should.Advance(at)
+	if c.was.Apply(at, args); r.Outcome == machine.OK {
+		c.should.Apply(at, args)
+	}
+}
+
+func (c *carrier) activate(real, other int) {
+	c.sweep()
+	c.upgrade(lanterna(c.t, real), command.Activate{})
+	at := time.Unix(0, c.now)
+	for l, version := range map[*model.Ledger]int{c.was: real, c.should: other} {
+		l.Advance(at)
+		must(0, l.Activate(model.Version{Number: version}, at))
+	}
+}
+
+func (c *carrier) trade(calls int) {
+	for range calls {
+		account, service := fmt.Sprint(c.IntN(subscribers)), []string{"voice", "sms", "data"}[c.IntN(3)]
+		switch n := c.IntN(100); {
+		case n < 5:
+			c.now += int64(time.Duration(c.IntN(600)) * time.Minute)
+		case n < 15:
+			c.send(&model.TopupArgs{Account: account, Amount: c.Int64N(15e6)})
+		case n < 20:
+			c.send(&model.BuyArgs{Account: account, Offer: "talk-month"})
+		case n < 22:
+			c.send(&model.TransferArgs{Account: account, To: fmt.Sprint(c.IntN(subscribers)), Amount: c.Int64N(3e6)})
+		case n < 50:
+			c.send(&model.ChargeArgs{Account: account, Service: service, Units: c.Int64N(200), Zone: "europe"})
+		case n < 70:
+			c.send(&model.CreditControlArgs{Account: account, Kind: "event", Session: c.Uint64(), Made: c.now / 1e9, Kept: 300, Services: []model.ServiceUse{{Service: service, Want: 9}}})
+		case n < 80 && c.was.Version().HasSteps():
+			c.send(&model.SubscribeArgs{Account: account, Offer: "text-month"})
+		default:
+			c.send(&model.UsageArgs{Account: account, ID: 1, Service: service, Used: c.Int64N(100), Want: 50})
+		}
+	}
+}
+
+func TestARefundOfLanternaIsAsItsModelSaysAndIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	c := &carrier{newLedger(t, lanterna(t, 2)), rand.New(rand.NewPCG(1, 2)), model.New().StartOn(model.Version{Number: 2}), model.New().StartOn(model.Version{Number: 2})}
+	for first := uint64(0); first < subscribers; first += 32 {
+		c.send(&model.ProvisionArgs{First: first, Count: 32, Seed: 1, LowPPM: 300_000})
+	}
+	c.activate(1, 2) // The old prices have come back by mistake.
+	c.trade(1500)
+	for _, version := range []int{2, 3, 6} {
+		c.activate(version, version)
+		c.trade(600)
+	}
+	c.send(&model.BalanceArgs{Account: "0"})
+	under := map[uint32]rerate.Rules{2: lanterna(t, 2)}
+	r := must(c.replay(rerate.Options{}, under, 0))
+	balance := func(l *model.Ledger, account string) int64 {
+		return l.Apply(time.Unix(0, c.now), &model.BalanceArgs{Account: account}).Reply.(*model.BalanceReply).Balance
+	}
+	got := money(r)
+	for account := range c.was.Names() {
+		if want := balance(c.should, account) - balance(c.was, account); got[account] != want {
+			t.Errorf("%s would have %d more, and the models say %d", account, got[account], want)
+		}
+	}
+
+	refunds := refundsOf(r)
+	if len(refunds) < subscribers/2 || len(refunds) == len(r.Differences) {
+		t.Fatalf("%d keys differ, and %d are owed money", len(r.Differences), len(refunds))
+	}
+	refunds[0].Amount-- // as if the first replay had had the wrong rules
+	for _, want := range []string{"", "already_adjusted"} {
+		for _, refund := range refunds {
+			if got := c.call("adjust", refund).Reason; got != want {
+				t.Fatalf("%v got %q, and not %q", refund, got, want)
+			}
+		}
+	}
+	r = must(c.replay(rerate.Options{}, under, 0))
+	rest := refundsOf(r)
+	if want := (model.AdjustArgs{Account: refunds[0].Account, Amount: 1, Incident: "version-2.2"}); len(rest) != 1 || rest[0] != want || r.Refunds != uint64(len(refunds)) {
+		t.Fatalf("after %d refunds, these are still owed: %v", r.Refunds, rest)
+	}
+	c.call("adjust", rest[0])
+	if r = must(c.replay(rerate.Options{}, under, 0)); refundsOf(r) != nil || len(r.Differences) != len(got) {
+		t.Errorf("%d keys differ, where %d did. These are still owed: %v", len(r.Differences), len(got), refundsOf(r))
+	}
+
+	c.call("adjust", model.AdjustArgs{Account: "0", Amount: 1, Incident: "version-2+3"})
+	if _, err := c.replay(rerate.Options{}, under, 0); err == nil || !strings.Contains(err.Error(), "only a replay of all those versions") {
+		t.Errorf("after a refund for more versions, the error is %v", err)
+	}
+}
+
+func refundsOf(r *rerate.Report) (calls []model.AdjustArgs) {
+	for i := range r.Differences {
+		if refund, owed := r.Refund(&r.Differences[i], 0); owed {
+			calls = append(calls, model.AdjustArgs{Account: refund.Account, Amount: refund.Amount.Int64(), Incident: refund.Incident})
+		}
+	}
+	return calls
+}

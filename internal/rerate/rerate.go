@@ -1,0 +1,161 @@
+// Package rerate follows a replay of the log, and works out what would differ if some versions had had other rules.
+//
+// It calls the replayed state the real course, and its own the other course. The other course has the same commands at the same
+// times, the same later versions, and the same migrations and jobs. It holds only the entries that differ, and reads all others from the real one.
+//
+// Why its results are those of a second cluster that had run those rules:
+//
+//  1. Calls and steps run in the machine's own code (machine.Settler), under the real catalog with only the modules swapped.
+//  2. A command is run again unless it meets the same code and the same entries as it really did, and so would come to the same (command.go).
+//  3. Each key meets its commands in the order of the log, though different keys are run on different cores (schedule.go).
+//  4. No call can tell when a step was run (machine/settle.go). So the other course runs a key's steps whenever the real one does,
+//     and any that are left before a pass ends or their code may change (catalog.go).
+//
+// The other course has no quotas and no probations. Nothing is run until a majority is known to have had the real results.
+package rerate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/schema"
+	"example.com/rulebook/internal/size"
+)
+
+// Rules are a module and its description.
+type Rules struct {
+	Module      []byte
+	Description *schema.Description
+}
+
+// Options say what is supposed.
+type Options struct {
+	// Versions had other rules, and so had the rollbacks that brought them back. They are in rising order.
+	Versions []uint32
+	// Under gives the rules that stand in for one of them, from a catalog that has it.
+	Under  func(c *lifecycle.Catalog, version uint32) (Rules, error)
+	Loader lifecycle.Loader
+
+	// The courses part no earlier than this index and this logged time. They are compared at Until.
+	FromIndex uint64
+	FromTime  int64
+	Until     node.Until
+
+	// AsSent also runs the calls that were declined or failed. That suits a forecast, and never a refund, since nobody got that service.
+	AsSent bool
+	// Without names methods whose calls happen only in the real course, as the refunds for these versions always do.
+	Without []string
+	// Flows adds up how the versions' calls and steps move the totals, by method and by the argument that By names, if any.
+	Flows bool
+	By    string
+
+	// These never change a result. Their defaults are all cores, and what keeps them busy.
+	Workers, ChunkCommands int
+}
+
+// A World is the other course. One goroutine uses it.
+type World struct {
+	Options
+	report Report
+	err    error
+
+	// These follow the real course.
+	real   *machine.Machine
+	images []machine.Image
+	held   []*chunk // that are yet to be run; the last is being filled
+	spare  []*chunk
+	beyond bool // it has passed Until
+	later  later
+
+	course  *course // of the latest chunk to be run
+	rules   map[uint32]Rules
+	shards  [shards]shard
+	workers []*worker
+}
+
+// New returns a world that is, so far, the real one. It must be closed.
+func New(o Options) *World {
+	o.Workers, o.ChunkCommands = cmp.Or(o.Workers, size.Cores()), cmp.Or(o.ChunkCommands, 32<<10)
+	w := &World{Options: o, rules: map[uint32]Rules{}}
+	for range o.Workers {
+		w.workers = append(w.workers, &worker{World: w})
+	}
+	return w
+}
+
+// Close ends its instances.
+func (w *World) Close() {
+	for _, k := range w.workers {
+		k.close()
+	}
+}
+
+// Err returns the error that has stopped it, if any.
+func (w *World) Err() error { return w.err }
+
+// Calls returns how many it has run again so far.
+func (w *World) Calls() uint64 { return w.report.Calls }
+
+// Done reports whether it needs to hear no more, given the index through which the real results are attested.
+func (w *World) Done(attested uint64) bool {
+	return w.beyond && !slices.ContainsFunc(w.held, func(c *chunk) bool { return !c.beyond && c.index > attested })
+}
+
+// Hear takes the command whose receipt a machine's Emit is hearing. The machine must keep images.
+func (w *World) Hear(m *machine.Machine, command []byte, r *machine.Receipt, attested uint64) {
+	if w.err != nil {
+		return
+	}
+	var c *lifecycle.Catalog
+	w.real = m
+	w.images, c = m.Images(w.images[:0])
+	index, time := m.Index(), m.Time()
+	w.beyond = w.beyond || index > w.Until.Index || time > w.Until.Time || c.Active().Number > w.Until.Version
+	if w.report.First == 0 {
+		if w.beyond || index < w.FromIndex || time < w.FromTime || w.origin(c, c.Active().Number) == 0 {
+			return
+		}
+		w.report.First = index
+	}
+	w.filling(c).add(w, command, r)
+	for len(w.held) > 1 && w.held[0].index <= attested && !w.held[0].beyond && w.err == nil {
+		w.err = w.runFirst(attested)
+	}
+}
+
+// origin returns the one of Versions whose rules a version has, or 0.
+func (w *World) origin(c *lifecycle.Catalog, version uint32) uint32 {
+	for version != 0 && !slices.Contains(w.Versions, version) {
+		version = c.Versions[version-1].Restores
+	}
+	return version
+}
+
+// runFirst runs the commands of the first chunk that are attested. It keeps the rest only to read the real course from.
+func (w *World) runFirst(attested uint64) error {
+	c, events := w.held[0], w.held[0].events
+	if c.index > attested {
+		events = events[:sort.Search(len(events), func(i int) bool { return events[i].index > attested })]
+		c.beyond = true
+		if len(events) == 0 {
+			return nil
+		}
+		c.index, c.time = events[len(events)-1].index, events[len(events)-1].time
+	}
+	w.later = later{}
+	if err := w.adopt(c.catalog); err != nil {
+		return err
+	}
+	if err := w.run(events); err != nil {
+		return fmt.Errorf("before index %d: %w", c.index+1, err)
+	}
+	if w.report.Last, w.report.time = c.index, c.time; !c.beyond {
+		w.held, w.spare = w.held[1:], append(w.spare, c)
+	}
+	return nil
+}

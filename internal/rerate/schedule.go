@@ -1,0 +1,213 @@
+package rerate
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/table"
+)
+
+// The keys are divided among shards by their hash. Each shard has a queue of the events that use its keys, in the order of the log,
+// and one worker at a time runs that. An event with keys in several shards is run when all of them have reached it.
+// The earliest event that is left can therefore always be run, and no worker ever waits for another.
+//
+// That relies on knowing an event's keys, which are taken to be those that it really used. If the other rules use one more,
+// a stray, it is noted and the whole chunk is run again. So a chunk's results are kept apart until it has met none.
+
+const shards = 512
+
+// After so many tries a chunk is run by one worker, to whom no key is a stray.
+const sharedTries = 3
+
+type shard struct {
+	kept  map[string]state // before this chunk
+	fresh map[string]state // since then
+	queue []*event
+	next  int
+	_     [64]byte // keeps two shards out of one cache line
+}
+
+// A state is what the other course knows of a key. Most keys have the zero state, which is not stored.
+type state struct {
+	value  []byte
+	layout uint32
+	own    bool   // its entry is not the real one
+	exists bool   // if it is its own
+	paid   uint16 // refunds
+	*notes        // or nil; never changed once it is stored
+}
+
+func (s *state) zero() bool { return !s.own && s.paid == 0 && s.notes == nil }
+
+// record returns the other course's entry, given the real one.
+func (s *state) record(key []byte, real table.Record) table.Record {
+	switch {
+	case !s.own:
+		return real
+	case !s.exists:
+		return table.Record{}
+	}
+	return table.Record{Key: key, Value: s.value, Layout: s.layout}
+}
+
+func (s *state) set(would, real table.Record) {
+	if s.own = !same(would, real); !s.own {
+		would = table.Record{}
+	}
+	s.value, s.layout, s.exists = would.Value, would.Layout, would.Key != nil
+}
+
+func shardOf(key []byte) uint16 { return uint16(xxh3.Hash(key) % shards) }
+
+func (s *shard) get(key []byte) (_ state, found bool) {
+	if fresh, found := s.fresh[string(key)]; found {
+		return fresh, true
+	}
+	kept, found := s.kept[string(key)]
+	return kept, found
+}
+
+func (s *shard) put(key []byte, st state) {
+	if s.fresh == nil {
+		s.kept, s.fresh = map[string]state{}, map[string]state{}
+	}
+	s.fresh[string(key)] = st
+}
+
+// commit keeps what is fresh, in memory of its own.
+func (s *shard) commit() {
+	for key, st := range s.fresh {
+		if st.zero() {
+			delete(s.kept, key)
+			continue
+		}
+		if st.exists {
+			st.value = append(s.kept[key].value[:0], st.value...)
+		}
+		s.kept[key] = st
+	}
+	clear(s.fresh)
+}
+
+// run runs some events, and keeps their results.
+func (w *World) run(events []event) error {
+	for try := 1; len(events) > 0; try++ {
+		for _, k := range w.workers {
+			k.begin(try > sharedTries)
+		}
+		if try > sharedTries {
+			for i := range events {
+				w.workers[0].run(&events[i])
+			}
+		} else {
+			w.share(events)
+		}
+		for _, k := range w.workers {
+			if k.err != nil {
+				return k.err
+			}
+		}
+		if !slices.ContainsFunc(w.workers, func(k *worker) bool { return k.strayed }) {
+			for _, k := range w.workers {
+				w.report.add(&k.counts)
+			}
+			return cmp.Or(w.eachShard(func(_ *worker, s *shard) error { s.commit(); return nil }), w.checkGroups(w.report.flows))
+		}
+		for i := range w.shards {
+			clear(w.shards[i].fresh)
+		}
+	}
+	return nil
+}
+
+// share runs events on all workers.
+func (w *World) share(events []event) {
+	busy := w.enqueue(events)
+	ready := make(chan uint16, shards)
+	for _, i := range busy {
+		ready <- i
+	}
+	var left atomic.Int32
+	left.Store(int32(len(busy)))
+	var all sync.WaitGroup
+	for _, k := range w.workers[:min(len(w.workers), len(busy))] {
+		all.Go(func() {
+			for i := range ready {
+				if k.drain(i, ready) && left.Add(-1) == 0 {
+					close(ready)
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+// enqueue fills the shards' queues, and returns those that have any events, the longest first.
+func (w *World) enqueue(events []event) (busy []uint16) {
+	for i := range w.shards {
+		w.shards[i].queue, w.shards[i].next = w.shards[i].queue[:0], 0
+	}
+	all := make([]uint16, 0, 2*len(events))
+	for i := range events {
+		e, first := &events[i], len(all)
+		for _, images := range [...][]machine.Image{e.images, e.strays} {
+			for j := range images {
+				if s := shardOf(images[j].Key); !slices.Contains(all[first:], s) {
+					all = append(all, s)
+				}
+			}
+		}
+		if len(all) == first {
+			all = append(all, uint16(i%shards))
+		}
+		e.shards = all[first:]
+		if len(e.shards) > 1 {
+			e.arrived.Store(0)
+		}
+		for _, s := range e.shards {
+			if w.shards[s].queue = append(w.shards[s].queue, e); len(w.shards[s].queue) == 1 {
+				busy = append(busy, s)
+			}
+		}
+	}
+	slices.SortFunc(busy, func(a, b uint16) int { return len(w.shards[b].queue) - len(w.shards[a].queue) })
+	return busy
+}
+
+// drain runs a shard's queue, and reports whether it reached the end. If not, whoever runs the event at which it stopped makes it ready again.
+func (k *worker) drain(i uint16, ready chan<- uint16) bool {
+	for s := &k.shards[i]; s.next < len(s.queue); {
+		e := s.queue[s.next]
+		if s.next++; len(e.shards) > 1 && int(e.arrived.Add(1)) < len(e.shards) {
+			return false
+		}
+		k.run(e)
+		for _, other := range e.shards {
+			if other != i {
+				ready <- other
+			}
+		}
+	}
+	return true
+}
+
+// eachShard visits the shards on all workers.
+func (w *World) eachShard(visit func(*worker, *shard) error) error {
+	var next atomic.Int32
+	var all sync.WaitGroup
+	errs := make([]error, len(w.workers))
+	for n, k := range w.workers {
+		all.Go(func() {
+			for i := next.Add(1) - 1; i < shards && errs[n] == nil; i = next.Add(1) - 1 {
+				errs[n] = visit(k, &w.shards[i])
+			}
+		})
+	}
+	all.Wait()
+	return cmp.Or(errs...)
+}

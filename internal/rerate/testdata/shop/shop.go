@@ -1,0 +1,122 @@
+// Package shop is rules whose every price and flaw is a row of a sheet, so that tests need few builds.
+package shop
+
+import (
+	"errors"
+
+	"example.com/rulebook/sdk"
+)
+
+type Account struct{ Balance, Bought int64 }
+
+type Order struct {
+	Account, To string
+	Amount      int64
+}
+
+const period = 100e9
+
+var (
+	accounts = sdk.Records[Account]()
+	renewal  = accounts.Timer("renew")
+	renewed  = sdk.NewEvent[Account]("renewed")
+	terms    = sdk.NewSheet[struct{ Value int64 }]("terms")
+
+	errPoor = errors.New("poor")
+)
+
+func term(name string) int64 {
+	row, _ := terms.Get(name)
+	return row.Value
+}
+
+func move(e sdk.Entry, amount int64) error {
+	a, _ := accounts.Get(e)
+	if a.Balance += amount; a.Balance < 0 {
+		return errPoor
+	}
+	accounts.Put(e, a)
+	return nil
+}
+
+func topup(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	e := tx.At(o.Account)
+	if renewal.Due(e) == 0 {
+		renewal.Set(e, tx.Now()+period+term("delay"))
+	}
+	return struct{}{}, move(e, o.Amount)
+}
+
+// charge may pay a commission to a key that depends on the balances of others, so that no key can be foreseen.
+func charge(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	if o.Amount == 13 {
+		panic("unlucky")
+	}
+	if commission := term("commission"); commission > 0 {
+		first, _ := tx.Get(o.To)
+		second, _ := tx.Get("agent" + string(rune('0'+first.Balance%5)))
+		move(tx.At("agent"+string(rune('0'+second.Balance%5))), commission)
+	}
+	return struct{}{}, move(tx.At(o.Account), -o.Amount*term("price"))
+}
+
+func transfer(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	if err := move(tx.At(o.Account), -o.Amount); err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, move(tx.At(o.To), o.Amount)
+}
+
+func set(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	tx.Put(o.Account, &Account{Balance: o.Amount * term("price")})
+	return struct{}{}, nil
+}
+
+func leave(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	if a, _ := tx.Get(o.Account); a.Balance%2 == 0 {
+		tx.Delete(o.Account)
+	}
+	return struct{}{}, nil
+}
+
+func look(view sdk.View[Account], o Order) (Account, error) {
+	view.Get(o.To)
+	a, _ := view.Get(o.Account)
+	return *a, nil
+}
+
+func renew(e sdk.Entry) {
+	a, _ := accounts.Get(e)
+	if flaw := term("timer_flaw"); flaw > 0 && len(e.Key())%int(flaw) == 0 {
+		panic("a flaw")
+	}
+	if fee := term("fee"); a.Balance >= fee {
+		a.Balance, a.Bought = a.Balance-fee, a.Bought+1
+		accounts.Put(e, a)
+		renewed.Emit(e, a)
+	}
+	renewal.Set(e, e.Now()+period)
+}
+
+func convert(e sdk.Entry, old *Account) Account {
+	if flaw := term("conversion_flaw"); flaw > 0 && len(e.Key())%int(flaw) == 0 {
+		panic("a flaw")
+	}
+	return Account{old.Balance + term("welcome"), old.Bought * 10}
+}
+
+func Register(layout uint32) {
+	rules := sdk.Rules[Account]{
+		Name: "shop", Layout: layout,
+		Methods: []sdk.Method[Account]{
+			sdk.Write("topup", "", topup), sdk.Write("charge", "", charge), sdk.Write("transfer", "", transfer),
+			sdk.Write("set", "", set), sdk.Write("leave", "", leave), sdk.Read("look", "", look),
+		},
+		Totals: []sdk.Total[Account]{sdk.Sum("money", func(a *Account) int64 { return a.Balance })},
+		Parts:  []sdk.Part{terms, renewed, renewal.Runs(renew), sdk.Job(accounts, "gift", "", func(e sdk.Entry, _ struct{}) { move(e, term("gift")) })},
+	}
+	if layout > 1 {
+		rules.Parts = append(rules.Parts, sdk.Convert(accounts, convert))
+	}
+	sdk.Register(rules)
+}

@@ -1,0 +1,34 @@
+# Replay under other rules
+
+## The problem
+
+In a trial as a carrier, refunding ten minutes of a wrong price meant writing the tariff again in Python. That worked only because the tariff was linear. The same file of refunds, sent under another caller's name, paid twice.
+A forecast on a restored copy ran at the present time, and was wrong even with unchanged prices.
+
+## What a refund means
+
+A prototype made voice ten times too dear for 700,000 calls, and tried four meanings:
+
+| Meaning | Net refund | Keys that differ from the first row |
+|---|--:|--:|
+| Run the `ok` calls, each on the results of the last, up to the present | 5,619,500,853 | |
+| Also run the declined calls | 5,569,149,024 | 155 |
+| Rate each call alone, on the real state | 5,627,079,316 | 181 |
+| Stop at the rollback | 5,620,436,585 | 13 |
+
+We chose the first. The second charges for service that nobody got, so it is kept only as `--as-sent`, for forecasts. The others miss what follows from a charge.
+
+## Paying once
+
+The rules remember the incident, since only they see every caller, and survive a restore with the balances.
+
+- **The name is derived, and not chosen.** If operators chose it, two of them would choose two. It is the versions, and the count of the key's earlier refunds for them. So it works as a compare-and-set, and a remainder can still be paid.
+- **A replay leaves those refunds out by default.** With a flag for that, forgetting it would show all the money as owed again.
+- **Lanterna remembers each payment in a record of its own.** A list in the account needs a new layout in each of three lineages, and makes every account larger. A second table would take v1 to v4 off the sweep's shortcut for plain records, and need format level 4. The cost is a record for each refund, which jobs and reports must pass over. The first key that we chose had only 32 bytes for the shortest names, so the job `goodwill` credited it. The comparison with the model found that.
+
+## What a second ledger found
+
+The test runs a second machine that really has the other rules, through a schedule, jobs, a rollback, a conversion, repairs and a drop, and compares every byte.
+It showed that a wrong timer may be due, and not yet have run. At first we settled it for the comparison. But a repair can still change that timer, and the refund would then pay back a charge that never came. Such a key is now in doubt.
+
+## Using all cores
