@@ -31,4 +31,7 @@ The rules remember the incident, since only they see every caller, and survive a
 The test runs a second machine that really has the other rules, through a schedule, jobs, a rollback, a conversion, repairs and a drop, and compares every byte.
 It showed that a wrong timer may be due, and not yet have run. At first we settled it for the comparison. But a repair can still change that timer, and the refund would then pay back a charge that never came. Such a key is now in doubt.
 
-## Using all cores
+## How far doubt spreads
+
+The prototype put every key in doubt that shared a call with one that was. On 8 million commands with busy keys and 1% of transfers, 147 calls that would have been declined then put 22,920 keys in doubt, with 95% of the money owed.
+A transfer that moves the same amount in both courses has no bearing on what its receiver is owed. So doubt now spreads only to a key that the call would have changed otherwise.

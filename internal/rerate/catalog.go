@@ -94,7 +94,7 @@ func (k *worker) closeCounters() {
 }
 
 // leave does what the background would have done for the entries that the real course has had no reason to visit.
-// A pass cannot end without them, and their timers would have run before a new version could repair those.
+// A pass cannot end without them, and their steps would have run before a new version could repair those.
 func (k *worker) leave(s *shard, next *lifecycle.Catalog) (err error) {
 	c, index, time := k.course.catalogs[other], k.report.Last, k.report.time
 	passEnds := next.Migration == nil || next.Stamp != c.Stamp
@@ -106,7 +106,7 @@ func (k *worker) leave(s *shard, next *lifecycle.Catalog) (err error) {
 		var until lifecycle.Instant
 		due, _ := entry.Next(st.layout, st.value)
 		awaits := c.AwaitsPass(st.layout)
-		if fits(next, st.layout) && due > time {
+		if fits(next, st.layout) && due > time && !awaits {
 			continue
 		}
 		name := []byte(key)
@@ -115,7 +115,7 @@ func (k *worker) leave(s *shard, next *lifecycle.Catalog) (err error) {
 			until = c.Now(time)
 		}
 		would := st.record(name, actual)
-		if !awaits || passEnds {
+		if sweepIsToCome := actual.Key != nil && c.AwaitsPass(actual.Layout) && !passEnds; !awaits || !sweepIsToCome {
 			if would, err = k.settle(other, would, until, &st); err != nil {
 				return err
 			}

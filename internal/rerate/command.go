@@ -84,7 +84,7 @@ func (k *worker) follow(e *event) error {
 		err = k.countFlows(runs)
 	}
 	if runs {
-		k.judge(&receipt)
+		err = cmp.Or(err, k.judge(&receipt))
 	} else if refunds {
 		k.notePaid(account)
 	}
@@ -133,6 +133,9 @@ func (k *worker) slot(key []byte) *slot {
 }
 
 func (k *worker) get(key []byte) (table.Record, bool) {
+	if len(key) == 0 { // which no entry has, and no image names
+		return table.Record{}, false
+	}
 	s := k.slot(key)
 	s.met = true
 	return s.would, s.would.Key != nil

@@ -1,7 +1,10 @@
 package rerate
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -14,7 +17,7 @@ import (
 
 type notes struct {
 	doubt  string
-	spread bool // it is in doubt only because it has dealt with a key that is
+	spread bool // it is in doubt only because of a call that also used a key which is
 	// No step can be declined, so its events tell whether it took another turn. These are the ones that only one course has had so far.
 	unmatched []emission
 }
@@ -80,7 +83,7 @@ func (s *state) compareSteps(index uint64) {
 }
 
 // judge counts a call that has been run again, and casts doubt where it is due.
-func (k *worker) judge(r *machine.Receipt) {
+func (k *worker) judge(r *machine.Receipt) error {
 	e := k.event
 	k.counts.Calls++
 	was, would := e.ok(), r.Outcome == machine.OK
@@ -106,7 +109,27 @@ func (k *worker) judge(r *machine.Receipt) {
 	}
 	for i := 0; source != nil && i < len(k.slots); i++ {
 		if s := &k.slots[i]; (s.Wrote || s.written) && !s.inDoubt() {
-			s.notes = &notes{doubt: fmt.Sprintf("%s at index %d also used %q, which is in doubt", e.method.Name, e.index, source.Key), spread: true}
+			if alike, err := k.faresAlike(s); err != nil {
+				return err
+			} else if !alike {
+				s.notes = &notes{doubt: fmt.Sprintf("%s at index %d would have changed it otherwise, and also used %q, which is in doubt", e.method.Name, e.index, source.Key), spread: true}
+			}
 		}
 	}
+	return nil
+}
+
+// faresAlike reports whether the call in hand does the same to a key in both courses, as far as can be told.
+// Its partner's doubt then has no bearing on what it is owed. Without that check, a few busy keys would spread doubt to most others.
+func (k *worker) faresAlike(s *slot) (bool, error) {
+	totals := k.report.FlowTotals
+	if same(s.Before, s.before) || len(totals) == 0 {
+		return same(s.After, s.would), nil
+	}
+	gap := make([]big.Int, len(totals))
+	err := cmp.Or(k.move(gap, s.before, s.would), k.move(gap, s.After, s.Before))
+	if _, failed := errors.AsType[*uncounted](err); failed {
+		return false, nil
+	}
+	return !slices.ContainsFunc(gap, func(n big.Int) bool { return n.Sign() != 0 }), err
 }

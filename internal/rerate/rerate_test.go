@@ -296,7 +296,7 @@ func wantListed(t *testing.T, r *rerate.Report, format string, args ...any) {
 	}
 }
 
-func TestAKeyThatWouldHaveHadAnotherServiceIsInDoubtAndSoAreItsPartners(t *testing.T) {
+func TestAKeyThatWouldHaveHadAnotherServiceIsInDoubtAndSoIsOneThatItWouldHavePaidOtherwise(t *testing.T) {
 	l, under := overcharged(t, func(l *ledger) {
 		l.call("charge", order{Account: "ada", Amount: 6}) // which leaves too little to renew
 		l.call("charge", order{Account: "bo", Amount: 1})
@@ -304,9 +304,11 @@ func TestAKeyThatWouldHaveHadAnotherServiceIsInDoubtAndSoAreItsPartners(t *testi
 		l.call("charge", order{Account: "cy", Amount: 11}) // which is declined, and stays so
 	})
 	l.now += 101e9
-	at := l.call("transfer", order{"ada", "bo", 1}).Index
+	at := l.call("transfer", order{"ada", "cy", 1}).Index
+	l.call("transfer", order{Account: "ada", To: "bo"})
 	wantListed(t, must(l.replay(rerate.Options{}, under, 0)),
-		"ada 4 false by index %d, timer:renew would have given renewed\nbo 9 false transfer at index %[1]d also used \"ada\", which is in doubt\ncy 9 true", at)
+		"ada 0 false by index %d, timer:renew would have given renewed\n"+
+			"bo 13 false transfer at index %d would have changed it otherwise, and also used \"ada\", which is in doubt\ncy 9 true", at, at+1)
 }
 
 func TestACallThatWouldBeDeclinedPutsItsKeyInDoubt(t *testing.T) {

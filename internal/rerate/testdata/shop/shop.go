@@ -60,7 +60,11 @@ func charge(tx sdk.Tx[Account], o Order) (struct{}, error) {
 	return struct{}{}, move(tx.At(o.Account), -o.Amount*term("price"))
 }
 
+// transfer without an amount moves all.
 func transfer(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	if a, _ := tx.Get(o.Account); o.Amount == 0 {
+		o.Amount = a.Balance
+	}
 	if err := move(tx.At(o.Account), -o.Amount); err != nil {
 		return struct{}{}, err
 	}
