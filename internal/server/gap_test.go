@@ -9,7 +9,7 @@ import (
 
 func TestTheGapSettlesWhereMessagesAreAsManyAsWanted(t *testing.T) {
 	const clients = 150
-	g, now, wait := gap{wanted: wantedMessages(8)}, time.Duration(0), shortWait/2
+	g, now, wait := gap{wanted: wantedMessages(8)}, time.Duration(0), time.Millisecond
 	// offer returns the messages a second, after three seconds of commands that come at random.
 	offer := func(commands float64) (messages float64) {
 		for range 3 * time.Second / healthEvery {
@@ -21,6 +21,10 @@ func TestTheGapSettlesWhereMessagesAreAsManyAsWanted(t *testing.T) {
 		}
 		return messages
 	}
+	if offer(g.wanted * 4); g.get() != 0 {
+		t.Errorf("while no answer queues, the gap is %v", g.get())
+	}
+	wait = shortWait
 	if offer(g.wanted * 0.9); g.get() != 0 {
 		t.Errorf("with few messages, the gap is %v", g.get())
 	}
@@ -90,6 +94,21 @@ func TestAReplicaWithCoresToSpareNeedsNoGap(t *testing.T) {
 		}
 		if got := time.Duration(g.least.Load()); got != c.want {
 			t.Errorf("with %d%% of the cores in use, the least gap is %v", c.percent, got)
+		}
+	}
+}
+
+func TestDistanceAloneCallsForNoGapButALongOverloadDoes(t *testing.T) {
+	g := gap{wanted: 10_000}
+	var now time.Duration
+	for _, c := range []struct{ wait, want time.Duration }{{45 * time.Millisecond, 0}, {300 * time.Millisecond, longestGap}, {45 * time.Millisecond, 0}} {
+		for range 10 * calmMemory / gapReview {
+			now += gapReview
+			g.messages.Add(int64(3 * g.wanted * gapReview.Seconds()))
+			g.review(now, c.wait, 0)
+		}
+		if g.get() != c.want {
+			t.Errorf("after ten minutes of waits of %v, the gap is %v", c.wait, g.get())
 		}
 	}
 }
