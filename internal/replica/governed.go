@@ -107,7 +107,7 @@ func (r *voting) govern() {
 			})
 		}
 	}
-	if r.sweeping() {
+	if r.sweepIsDue() { // so that a new leader goes on at the same pace
 		c.Records = uint64(r.applier.Head().Usage.Records)
 	}
 	c.StepsWait = r.waker.Behind() || r.sweepSteps() > r.plan.Steps/2
@@ -149,9 +149,11 @@ func (r *voting) govern() {
 	}
 }
 
-// sweeping lets a drop go on however full the voters are, since it makes room.
-func (r *voting) sweeping() bool {
-	if !r.raft.Leads() || !r.serving() {
+func (r *voting) sweeping() bool { return r.raft.Leads() && r.sweepIsDue() }
+
+// sweepIsDue lets a drop go on however full the voters are, since it makes room.
+func (r *voting) sweepIsDue() bool {
+	if !r.serving() {
 		return false
 	}
 	c := r.applier.Head().Catalog

@@ -42,6 +42,7 @@ func (v *Voter) cost() float64 {
 
 func (v *Voter) busy() float64 { return v.Busy }
 func (v *Voter) wait() float64 { return v.Wait.Seconds() }
+func (v *Voter) peak() float64 { return max(v.Wait, v.Peak).Seconds() }
 
 // admit is rules 1 to 3.
 func (c *Cluster) admit(p *Plan, last Plan) {

@@ -10,8 +10,14 @@ import (
 func sweepAgainst(records uint64, slow int, capacity float64) (wait time.Duration, rate float64) {
 	const tick, half, reportTicks = 10 * time.Millisecond, 1000, 5
 	c := newScenario().Cluster
-	c.Records = records
 	var plan Plan
+	for i := range c.Voters {
+		c.Voters[i].Peak = 30 * time.Millisecond // so that only the mean wait holds the sweep back
+	}
+	for range 10 * half {
+		plan = Decide(plan, c)
+	}
+	c.Records = records
 	var backlog time.Duration
 	for i := range 2 * half {
 		plan = Decide(plan, c)

@@ -19,11 +19,11 @@ type Meter struct {
 	began    time.Duration // when the turn that is under way began, or 0
 
 	// Since the last reading:
-	readAt                  time.Duration
-	busy, waited, stood     time.Duration
-	commands, waits         int
-	stalls                  int
-	speed, share, hz, still float64
+	readAt                    time.Duration
+	busy, waited, peak, stood time.Duration
+	commands, waits           int
+	stalls                    int
+	speed, share, hz, still   float64
 }
 
 // arrival is when the log reached a batch.
@@ -35,7 +35,8 @@ type arrival struct {
 // Logged notes where the log ends, and how far it has been executed.
 func (m *Meter) Logged(now time.Duration, last, executed uint64) {
 	for len(m.arrivals) > 0 && m.arrivals[0].batch <= executed {
-		m.waited, m.waits, m.arrivals = m.waited+now-m.arrivals[0].at, m.waits+1, m.arrivals[1:]
+		wait := now - m.arrivals[0].at
+		m.waited, m.peak, m.waits, m.arrivals = m.waited+wait, max(m.peak, wait), m.waits+1, m.arrivals[1:]
 	}
 	n := len(m.arrivals)
 	for n > 0 && m.arrivals[n-1].batch > last { // a new leader has replaced it
@@ -71,7 +72,7 @@ func (m *Meter) Stalled(spell time.Duration) {
 	m.stalls, m.stood = m.stalls+1, m.stood+min(spell, longestSpell)
 }
 
-// Read fills in Speed, Busy, Wait, Stalls and Stood.
+// Read fills in Speed, Busy, Wait, Peak, Stalls and Stood.
 func (m *Meter) Read(now time.Duration, v *Vitals) {
 	if m.began != 0 {
 		m.busy, m.began = m.busy+now-m.began, now
@@ -91,5 +92,6 @@ func (m *Meter) Read(now time.Duration, v *Vitals) {
 	if v.Wait = m.waited / time.Duration(max(m.waits, 1)); len(m.arrivals) > 0 {
 		v.Wait = max(v.Wait, now-m.arrivals[0].at)
 	}
+	v.Peak, m.peak = m.peak, 0
 	m.readAt, m.busy, m.waited, m.commands, m.stood, m.waits, m.stalls = now, 0, 0, 0, 0, 0, 0
 }
