@@ -44,6 +44,7 @@ type httpSite struct {
 	// describer gives each version's types, with which replies are put in the history's form.
 	describer *client.Client
 	described atomic.Uint32 // the latest version that it knows
+	learning  sync.Mutex    // lets one answer ask for a new version's, since a replica refuses thousands of such requests at once
 	unmarshal func(text []byte, into any) error
 	// grpcTypes encode the arguments, if they go by gRPC.
 	grpcTypes *client.Description
@@ -220,9 +221,19 @@ func (d *delivery) finish(a *httpAnswer, keyed bool) {
 		return
 	}
 	go func() {
+		d.learn(a.Version)
 		d.end(d.resultOf(a, d.request.Args.Method(), keyed))
-		d.described.Store(a.Version)
 	}()
+}
+
+// learn leaves any error to the next use of that version's description.
+func (s *httpSender) learn(version uint32) {
+	s.learning.Lock()
+	defer s.learning.Unlock()
+	if version > s.described.Load() {
+		_, _, _ = s.describer.Describe(s.life, version)
+		s.described.Store(version)
+	}
 }
 
 // backoff is about 40 ms after the first try, and doubles up to 1.3 s.
