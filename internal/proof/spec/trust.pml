@@ -266,6 +266,19 @@ active proctype cluster() {
 				fi;
 				skip
 			}
+#ifdef VOTES_ACKNOWLEDGE
+		:: v[me].role == LEADER -> /* a vote, early or late, stands for an acknowledgement of the voter's whole log */
+			pick(other, 2);
+			d_step {
+				if
+				:: other != me && v[other].log.length > 0 && Last(other) < v[me].term && Last(other) == v[me].log.at[v[other].log.length] &&
+				   (v[other].term < v[me].term || v[other].term == v[me].term && MayVote(other, me)) ->
+					follow(other, v[me].term); v[other].vote = Ballot(me); acknowledge(me, other, v[other].log.length)
+				:: else
+				fi;
+				skip
+			}
+#endif
 		:: v[me].role == LEADER && v[me].log.length < LOG ->
 			d_step { callRoll(me); replicate(me, me, v[me].log.length); skip }
 		:: v[me].role == LEADER && v[me].log.length > 0 ->
