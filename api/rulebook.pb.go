@@ -577,8 +577,10 @@ type Commands struct {
 	History string `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
 	// From this message on, the stream brings deflated_descriptions in place of descriptions.
 	DeflateDescriptions bool `protobuf:"varint,20,opt,name=deflate_descriptions,json=deflateDescriptions,proto3" json:"deflate_descriptions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From this message on, the stream brings word of each voter at this site that stands still.
+	WatchSite     string `protobuf:"bytes,21,opt,name=watch_site,json=watchSite,proto3" json:"watch_site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commands) Reset() {
@@ -646,6 +648,13 @@ func (x *Commands) GetDeflateDescriptions() bool {
 	return false
 }
 
+func (x *Commands) GetWatchSite() string {
+	if x != nil {
+		return x.WatchSite
+	}
+	return ""
+}
+
 type Answers struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -676,7 +685,10 @@ type Answers struct {
 	// The index, version and time of a ping, or its refusal. It comes with nothing but that version's description.
 	Pong *Answer `protobuf:"bytes,12,opt,name=pong,proto3" json:"pong,omitempty"`
 	// Only in the framed protocol, which has no status: why the stream ends. It comes alone, and last.
-	End           *Refusal `protobuf:"bytes,13,opt,name=end,proto3" json:"end,omitempty"`
+	End *Refusal `protobuf:"bytes,13,opt,name=end,proto3" json:"end,omitempty"`
+	// Another voter, at the site that the client watches, stands still just now. Its clients should send
+	// their unanswered commands here, under the same ids. It comes alone.
+	Still         string `protobuf:"bytes,21,opt,name=still,proto3" json:"still,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +812,13 @@ func (x *Answers) GetEnd() *Refusal {
 		return x.End
 	}
 	return nil
+}
+
+func (x *Answers) GetStill() string {
+	if x != nil {
+		return x.Still
+	}
+	return ""
 }
 
 // Pulse is a sign of life from a replica.
@@ -6279,14 +6298,16 @@ const file_rulebook_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x18\n" +
 	"\aunknown\x18\x04 \x01(\bR\aunknown\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\xbc\x01\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"\xdb\x01\n" +
 	"\bCommands\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.rulebook.v1.CommandR\bcommands\x12\x1d\n" +
 	"\n" +
 	"want_pulse\x18\x02 \x01(\bR\twantPulse\x12\x12\n" +
 	"\x04ping\x18\x03 \x01(\x04R\x04ping\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\tR\ahistory\x121\n" +
-	"\x14deflate_descriptions\x18\x14 \x01(\bR\x13deflateDescriptions\"\xc9\x05\n" +
+	"\x14deflate_descriptions\x18\x14 \x01(\bR\x13deflateDescriptions\x12\x1d\n" +
+	"\n" +
+	"watch_site\x18\x15 \x01(\tR\twatchSite\"\xdf\x05\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.rulebook.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12J\n" +
@@ -6301,7 +6322,8 @@ const file_rulebook_proto_rawDesc = "" +
 	" \x01(\rR\x14leastGapMicroseconds\x12\x16\n" +
 	"\x06voters\x18\x0e \x01(\tR\x06voters\x12'\n" +
 	"\x04pong\x18\f \x01(\v2\x13.rulebook.v1.AnswerR\x04pong\x12&\n" +
-	"\x03end\x18\r \x01(\v2\x14.rulebook.v1.RefusalR\x03end\x1a?\n" +
+	"\x03end\x18\r \x01(\v2\x14.rulebook.v1.RefusalR\x03end\x12\x14\n" +
+	"\x05still\x18\x15 \x01(\tR\x05still\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aG\n" +

@@ -42,7 +42,7 @@ func (c *Client) standbys() (list []Replica) {
 // keepStandbys opens the standby connections, or keeps them from being closed as idle.
 func (c *Client) keepStandbys() {
 	for _, r := range c.standbys() {
-		c.linkTo(r)
+		c.linkTo(r).watchSite(c.preferred[0].Site)
 	}
 }
 

@@ -71,7 +71,11 @@ func (r *voting) overdue() (members consensus.Set) {
 	}
 	now := r.loop.Elapsed()
 	for member := range r.roster.Everyone() {
-		if now >= r.toldAt[member]+attestEvery {
+		every := attestEvery
+		if r.watch.Neighbours().Has(member) { // which watches how far this voter has executed
+			every = r.watch.Beacon()
+		}
+		if now >= r.toldAt[member]+every {
 			members = members.With(member)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 // post sends a packet to another voter.
 func (r *Replica) post(p Packet) {
 	p.Level = r.level
+	r.watch.Sent(p.To)
 	r.World.Send(p)
 }
 

@@ -1,12 +1,29 @@
 package sim
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
 )
 
-// silent-site.txt shows the usual election, in 250 ms. A few in a hundred need a second round, which must still end within the promised second.
+// TestStories tells this story three times. That is too few to show a split vote.
+func TestASilentSiteCostsUnder250msInEveryTelling(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes hundreds of tellings")
+	}
+	t.Parallel()
+	const file = "stories/silent-site.txt"
+	text := string(must(os.ReadFile(file)))
+	for seed := range uint64(400) {
+		s := newStory(t, text, seed)
+		if err := s.tell(file, text); err != nil {
+			t.Fatalf("%s (telling %d): %v", s.place, seed, err)
+		}
+	}
+}
+
+// Should an election need a second round, that must still end within the promised second.
 func TestASilentSiteCostsUnderASecondAndMostlyUnder250ms(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes hundreds of tellings")

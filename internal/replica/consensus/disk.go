@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,10 +16,12 @@ type Position struct {
 	Index uint64 `json:"index"`
 }
 
-// before compares terms first, as Raft does to tell which log is more up to date.
-func (p Position) before(q Position) bool {
-	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+// Compare goes by terms first, as Raft does to tell which log is more up to date.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
+
+func (p Position) before(q Position) bool { return p.Compare(q) < 0 }
 
 // HardState is what Raft must remember besides its log.
 type HardState struct{ Term, Vote, Commit uint64 }

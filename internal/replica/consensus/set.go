@@ -14,6 +14,9 @@ type Set uint64
 // With returns the set with one more voter in it.
 func (s Set) With(voter int) Set { return s | 1<<voter }
 
+// Without returns the set with a voter taken out.
+func (s Set) Without(voter int) Set { return s &^ (1 << voter) }
+
 // Has reports whether a voter is in the set.
 func (s Set) Has(voter int) bool { return s>>voter&1 != 0 }
 

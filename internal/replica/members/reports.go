@@ -3,6 +3,7 @@ package members
 import (
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
@@ -37,12 +38,19 @@ type Report struct {
 	TimeAmong  consensus.Set `json:",omitempty"` // see order.Clock.Among
 	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow
 
+	Untried []protocol.Hash `json:",omitempty"` // see upgrade.Compiler.Untried
+
 	Choice *Choice `json:",omitempty"`
 
 	Disk          status.Disk `json:",omitzero"` // only while it is tight
 	ShortOfMemory bool        `json:",omitempty"`
 	// Queueing is how much longer than usual its packets take to reach a majority.
 	Queueing time.Duration `json:",omitempty"`
+
+	// These are set while the log is busy: see Watch.
+	Beacon   time.Duration `json:",omitempty"` // the most that it lets pass between packets to a neighbour, or to any voter while it leads
+	Jitter   time.Duration `json:",omitempty"` // how late its loop often is
+	SawStall consensus.Set `json:",omitempty"` // the voters that it has lately seen stand still for long, and go on
 
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration

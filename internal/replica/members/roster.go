@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
@@ -348,6 +349,16 @@ func (r *Roster) AnyReleased(index uint64) bool {
 func (r *Roster) AnyServing() bool {
 	for _, p := range r.InReach() {
 		if p.Report.State == status.Serving {
+			return true
+		}
+	}
+	return false
+}
+
+// AnyLacks reports whether another voter within reach serves, and has yet to compile a module that it may need.
+func (r *Roster) AnyLacks(module protocol.Hash) bool {
+	for _, p := range r.InReach() {
+		if p.Report.State == status.Serving && slices.Contains(p.Report.Untried, module) {
 			return true
 		}
 	}

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// A voter that stands still cannot send its clients elsewhere. They keep standby connections, so the other voters warn them there.
+// Its neighbours do so first. Voters further away wait for a majority's word, since a cut link looks the same to them.
+
+type warnings struct {
+	given consensus.Set
+	// stuck is by neighbour: the last batch that it attested, and since when this voter has been ahead of that.
+	stuck [consensus.MostVoters + 1]struct {
+		batch uint64
+		since time.Duration
+	}
+}
+
+func (r *voting) warnClients(now time.Duration) {
+	w, silent := &r.warnings, r.watch.Silent()
+	still := silent | r.stuckNeighbours(now)
+	if w.given &= still; still == w.given || !r.watch.Watching() || !r.watch.HearsOthers() || r.plan.Elsewhere != nil {
+		return
+	}
+	for voter := range (still &^ w.given).All() {
+		if !r.watch.Neighbours().Has(voter) {
+			agreed := r.suspecting(now, func(s *suspicion) bool { return s.Silent.Has(voter) })
+			if agreed.Len() < r.roster.Majority() || agreed&r.siteOf(voter) != 0 {
+				continue
+			}
+		}
+		w.given = w.given.With(voter)
+		r.advice.Warn(r.roster.Member(voter).Site, r.roster.Name(voter))
+	}
+}
+
+// stuckNeighbours returns those that send packets but execute nothing, as when a host has taken one of their cores.
+func (r *voting) stuckNeighbours(now time.Duration) (stuck consensus.Set) {
+	for voter := range r.watch.Neighbours().All() {
+		s, report := &r.warnings.stuck[voter], r.roster.Peer(voter).Report
+		if batch := r.attestedBy[voter]; batch != s.batch || batch >= r.attestedBy[r.Self] || !r.watch.Watching() || report == nil || report.Beacon == 0 {
+			s.batch, s.since = batch, now
+		} else if now > s.since+r.watch.LongStall()+report.Sync {
+			stuck = stuck.With(voter)
+		}
+	}
+	return stuck
+}
