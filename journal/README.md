@@ -46,6 +46,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Histories](histories.md): what a mistaken override loses is named, kept and listed.
 - [Healing after a lost site](healing-after-a-lost-site.md): nine voters and excusal after silence, and why voters are not replaced automatically.
 - [One loop, four lanes](the-loop.md): a replica without I/O, its elections and its clock.
+- [Taking over from a silent leader](taking-over.md): within milliseconds, by consent, and never for mere load.
 - [Executing before commit](undo-log.md): an undo log, and not layers of changes.
 - [A replica in parts](replica-parts.md): packages that own their state, and a proof that nothing changed.
 
