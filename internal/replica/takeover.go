@@ -19,6 +19,8 @@ import (
 const (
 	// A suspicion is repeated every suspicionEvery, until suspicionFor after its last news. It lapses when a repeat is well overdue.
 	suspicionEvery, suspicionLasts, suspicionFor = 20 * time.Millisecond, 45 * time.Millisecond, 200 * time.Millisecond
+	// Neighbours notice at the same moment, so each waits up to neighboursWithin for the others' word, lest all campaign.
+	neighboursWithin = 2 * time.Millisecond
 	// Each term adds work. So nobody takes over once terms have come faster than termEvery, by more than spareTerms.
 	termEvery, spareTerms = 500 * time.Millisecond, 6
 )
@@ -160,6 +162,9 @@ func (r *voting) suspecting(now time.Duration, test func(*suspicion) bool) (vote
 func (r *voting) isHeir(now time.Duration) bool {
 	t := &r.takeover
 	consenting := r.suspecting(now, func(s *suspicion) bool { return s.Consents && s.term == t.term })
+	if r.watch.Neighbours()&^(consenting|r.watch.Silent()) != 0 && now < t.consentAt+neighboursWithin {
+		return false
+	}
 	// A neighbour is the first to notice, and has the longest log as a rule. It needs only a second opinion.
 	neighbour := r.bestOf(consenting&r.siteOf(t.leader), consenting, r.roster.Counted()&^r.watch.Silent())
 	if neighbour != r.Self {
