@@ -139,6 +139,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
 - [Gateways compare their terms](gateways-compare-terms.md): how settings that decide a price are kept alike.
 - [Diameter in its wire form](diameter-wire-form.md): messages are read and written in place.
+- [Importing balances](import.md): the first snapshot in place of a command, a check that sees every row, and what is never guessed.
 - [The gateway's units and dates](gateway-units-and-dates.md): units from its configuration, and no request without a date.
 - [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.
 - [Believing a store](believing-a-store.md): checking each reply of S3, and finding the log's end without a listing.

@@ -38,6 +38,7 @@ type devCommand struct {
 	Clock        string        `enum:"still,running," default:"" placeholder:"still|running" help:"Whether a restored cluster's time stands still at its state's, or goes on to the present (default still if a past state is chosen, or as before)."`
 	sheetFiles
 	restoring
+	importing
 }
 
 func (*devCommand) Help() string {
@@ -49,6 +50,7 @@ A copy of an archive's past state has a clock that stands still, so its reads gi
 
 	rulebook dev --rules examples/lanterna/v1
 	rulebook dev --rules ./rules --replicas 7 --dir /tmp/trial --port 8100
+	rulebook dev --rules ./rules --import accounts.csv --expect money=3213117996953
 	rulebook dev --restore monday.backup --clock still --replicas 7 --dir /tmp/copy
 	rulebook dev --restore /mnt/archive --until-index 81000 --dir /tmp/then`
 }
@@ -57,8 +59,11 @@ func (c *devCommand) Run(ctx context.Context, out *output) error {
 	if c.CancelSchedule && c.Restore == "" {
 		return errors.New("--cancel-schedule goes with --restore. In a cluster that runs, use `rulebook cancel`")
 	}
-	if c.Pause && c.Restore == "" {
-		return errors.New("--pause goes with --restore. In a cluster that runs, use `rulebook timers pause` and `rulebook migration pause`")
+	if c.Import != "" && c.Rules == "" {
+		return errors.New("--import goes with --rules, which must have the layouts of its entries")
+	}
+	if c.Pause && c.Restore == "" && c.Import == "" {
+		return errors.New("--pause goes with --restore or --import. In a cluster that runs, use `rulebook timers pause` and `rulebook migration pause`")
 	}
 	if c.Clock == clockStill && c.Restore == "" {
 		return errors.New("--clock still goes with --restore. A cluster that was restored so keeps its time until it is resumed with --clock running")
@@ -69,12 +74,18 @@ func (c *devCommand) Run(ctx context.Context, out *output) error {
 	if len(c.Sheets) > 0 && c.Rules == "" {
 		return errors.New("--sheet goes with --rules: change the sheets of a running cluster with `rulebook upgrade --sheet`")
 	}
+	fill, err := c.filler(ctx, out, c.Pause)
+	if err != nil {
+		return err
+	}
 	dir, err := openFolder(c.Dir)
 	if err != nil {
 		return err
 	}
 	defer dir.close()
-	prepare := c.create
+	prepare := func(ctx context.Context, out *output, dir *folder) (cluster.File, error) {
+		return c.create(ctx, out, dir, fill)
+	}
 	if exists(dir.join(cluster.FileName)) {
 		prepare = c.resume
 	}
@@ -86,7 +97,7 @@ func (c *devCommand) Run(ctx context.Context, out *output) error {
 	return s.run(ctx)
 }
 
-func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (cluster.File, error) {
+func (c *devCommand) create(ctx context.Context, out *output, dir *folder, fill node.Filler) (cluster.File, error) {
 	if c.Rules == "" && c.Restore == "" {
 		return cluster.File{}, fmt.Errorf("there is no cluster in %s to resume: pass --rules to make one", c.Dir)
 	}
@@ -108,7 +119,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 			point, err = c.restore(ctx, out, c.Restore, draft, file, nil, nil)
 			file.StillAt = c.stillAt(point)
 		} else {
-			err = c.createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits(), []string{cluster.Developer})
+			err = c.createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits(), []string{cluster.Developer}, fill)
 		}
 		if err != nil {
 			return err
@@ -139,6 +150,9 @@ func (c *devCommand) resume(_ context.Context, out *output, dir *folder) (cluste
 	}
 	if c.Restore != "" {
 		return file, fmt.Errorf("there is a cluster in %s already, and a restore replaces nothing: choose another --dir", c.Dir)
+	}
+	if c.Import != "" {
+		return file, fmt.Errorf("there is a cluster in %s already, and an import only starts a new one: choose another --dir, or leave out --import to resume", c.Dir)
 	}
 	if c.Clock == clockRunning {
 		file.StillAt = time.Time{}

@@ -31,6 +31,21 @@ const (
 // CompressionOf returns the one that a file's name asks for.
 func CompressionOf(path string) Compression { return Compression(filepath.Ext(path)) }
 
+// Open returns the text of a file that has this compression.
+func (c Compression) Open(file io.Reader) (io.ReadCloser, error) {
+	switch c {
+	case Gzip:
+		return gzip.NewReader(file)
+	case Zstd:
+		decoder, err := zstd.NewReader(file)
+		if err != nil {
+			return nil, err
+		}
+		return decoder.IOReadCloser(), nil
+	}
+	return io.NopCloser(file), nil
+}
+
 type compressor interface {
 	io.WriteCloser
 	Reset(io.Writer)

@@ -25,7 +25,7 @@ func FuzzFlatJSON(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		short, ok := record.flatFromJSON(nil, text)
-		if long, err := record.decodeText(nil, text, math.MaxInt); ok && (err != nil || !bytes.Equal(short, long)) {
+		if long, err := record.decodeText(nil, text, reading{most: math.MaxInt}); ok && (err != nil || !bytes.Equal(short, long)) {
 			t.Fatalf("%q gives %x the short way, and %x, %v the long way", text, short, long, err)
 		}
 	})

@@ -77,7 +77,7 @@ func (t *Type) CheckRequired(object []byte) error {
 	values := make([][]byte, len(t.Fields))
 	if object = bytes.TrimSpace(object); bytes.HasPrefix(object, []byte("{")) {
 		for quoted, value := range Members(object) {
-			name, _ := unquote(quoted) // What is not text names no field.
+			name, _ := Unquote(quoted) // What is not text names no field.
 			if i := t.field(string(name)); i >= 0 && !isNull(value) {
 				values[i] = value
 			}

@@ -25,7 +25,7 @@ func (t *Type) AppendPlainly(dst, value []byte) []byte {
 	case '[':
 		return t.appendPlainList(dst, value)
 	case '"':
-		text, err := unquote(value)
+		text, err := Unquote(value)
 		if err != nil {
 			return append(dst, value...)
 		}
@@ -64,7 +64,7 @@ func (t *Type) appendPlainObject(dst, object []byte) []byte {
 	type member struct{ name, value []byte }
 	members := make([]member, 0, 8)
 	for quoted, value := range Members(object) {
-		name, _ := unquote(quoted) // What is not text names no field.
+		name, _ := Unquote(quoted) // What is not text names no field.
 		members = append(members, member{name, value})
 	}
 	slices.SortStableFunc(members, func(a, b member) int { return bytes.Compare(a.name, b.name) })

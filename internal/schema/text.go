@@ -54,8 +54,8 @@ func cutValue(text []byte) (value, rest []byte) {
 	return text, nil
 }
 
-// unquote returns a string's text. It refuses all that encoding/json would replace with U+FFFD, or two names could become one.
-func unquote(quoted []byte) ([]byte, error) {
+// Unquote returns a string's text. It refuses all that encoding/json would replace with U+FFFD, or two names could become one.
+func Unquote(quoted []byte) ([]byte, error) {
 	if !utf8.Valid(quoted) || hasLoneSurrogate(quoted) {
 		return nil, errNotText
 	}

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -33,12 +34,24 @@ func (g *grid) next() (cells []string, err error) {
 		if cells, err = g.row(); err != nil {
 			return nil, err
 		}
-		for len(cells) > 0 && cells[len(cells)-1] == "" {
-			cells = cells[:len(cells)-1]
-		}
+		cells = withoutEmptyEnd(cells)
 	}
 	return cells, nil
 }
+
+func withoutEmptyEnd(cells []string) []string {
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
+}
+
+var withPlainLineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace
+
+var errStrayQuote = errors.New(`a quotation mark is out of place or never closed; put its cell between quotes, and write it as ""`)
+
+// inRow says where a fault is. errors.Unwrap gives it back.
+func inRow(number int, fault error) error { return fmt.Errorf("row %d: %w", number, fault) }
 
 // row passes over one line of a row that is malformed.
 func (g *grid) row() ([]string, error) {
@@ -52,7 +65,7 @@ func (g *grid) row() ([]string, error) {
 		text, rest := g.cutCell(g.rest)
 		if rest != "" && rest[0] != '\n' && rune(rest[0]) != g.separator {
 			_, g.rest, _ = strings.Cut(start, "\n")
-			return nil, fmt.Errorf(`row %d: a quotation mark is out of place or never closed; put its cell between quotes, and write it as ""`, g.number)
+			return nil, inRow(g.number, errStrayQuote)
 		}
 		cells = append(cells, unshield(text))
 		g.written, g.rest = append(g.written, g.rest[:len(g.rest)-len(rest)]), rest

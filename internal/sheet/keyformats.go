@@ -31,11 +31,9 @@ func (h *header) checkKeyFormats(lines []line) error {
 		switch l := &lines[i]; {
 		case allDigits(l.key):
 		case errorValue.MatchString(l.key) && !isShielded(l.written[h.key]):
-			return fmt.Errorf("row %d: its key is %q, which is a spreadsheet's error; mend the cell, or write '%[2]s if the key is just that",
-				l.number, l.key)
+			return inRow(l.number, fmt.Errorf("its key is %q, which is a spreadsheet's error; mend the cell, or write '%[1]s if the key is just that", l.key))
 		case wideNumber.MatchString(l.key) && !isShielded(l.written[h.key]):
-			return fmt.Errorf("row %d: its key is %q, which has full-width digits; use 0 to 9, or write '%[2]s if the key is just that",
-				l.number, l.key)
+			return inRow(l.number, fmt.Errorf("its key is %q, which has full-width digits; use 0 to 9, or write '%[1]s if the key is just that", l.key))
 		case strings.ContainsFunc(l.key, unicode.IsLetter) || plainWhole.MatchString(l.key):
 		case formattedWhole.MatchString(l.key):
 			suspects = append(suspects, l)
@@ -49,8 +47,7 @@ func (h *header) checkKeyFormats(lines []line) error {
 		strange := strings.ContainsFunc(l.key, func(r rune) bool { return !isDigit(r) && !meant[r] })
 		if strange && !isShielded(l.written[h.key]) {
 			plain := strings.Map(withoutGroupMarks, formattedWhole.FindStringSubmatch(l.key)[1])
-			return fmt.Errorf("row %d: its key is %q, which may be %s in a number format; format the column as text, or write '%s if the key is just that",
-				l.number, l.key, plain, l.key)
+			return inRow(l.number, fmt.Errorf("its key is %q, which may be %s in a number format; format the column as text, or write '%s if the key is just that", l.key, plain, l.key))
 		}
 	}
 	return nil

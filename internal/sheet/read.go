@@ -27,7 +27,7 @@ type line struct {
 // Read makes a sheet from the text of a CSV file, and returns the headings of the columns that it left out.
 // docs/sheets.md says which forms it takes. It guesses at none: an error names the row and the cause.
 func Read(file []byte, row *schema.Type) (s *Sheet, unused []string, err error) {
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(file))
+	text := withPlainLineEnds(string(file))
 	h, err := findHeader(text, row)
 	if err != nil {
 		return nil, nil, err

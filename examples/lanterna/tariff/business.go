@@ -73,7 +73,7 @@ func (o *office) duties() []sdk.Part {
 
 // caretaker returns v5's rules, but for their conversion. They keep going what a Business began before it was rolled back.
 func (o *office) caretaker() sdk.Rules[layout3] {
-	rules := rulesOf(o.book, o.creditControl, o.book.provision, o.book.statement)
+	rules := rulesOf(o.book, o.creditControl, o.book.provision, o.book.statement, o.checkImport)
 	rules.Parts = o.duties()
 	return rules
 }
@@ -82,7 +82,7 @@ func (o *office) caretaker() sdk.Rules[layout3] {
 func (b Business) Register() {
 	o := newOffice(&b.tariff)
 	o.startsExpiry = true
-	rules := rulesOf(o.book, o.creditControl, o.provision, o.statement)
+	rules := rulesOf(o.book, o.creditControl, o.provision, o.statement, o.checkImport)
 	rules.Methods = append(rules.Methods,
 		sdk.Write("subscribe", "Has an account buy an offer at a time, and every 30 days after it. No offer ends the plan.", o.subscribe),
 		sdk.Write("enrol", "Subscribes up to 32 consecutive accounts.", o.enrol),

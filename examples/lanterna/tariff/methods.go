@@ -34,7 +34,7 @@ type book[R any] struct {
 
 func register[R any](t *Tariff, accountOf func(*R) account, convert sdk.Conversion[R]) {
 	b := &book[R]{Tariff: t, accountOf: accountOf}
-	rules := rulesOf(b, b.creditControl, b.provision, b.statement)
+	rules := rulesOf(b, b.creditControl, b.provision, b.statement, b.checkImport)
 	rules.Convert = convert
 	sdk.Register(rules)
 }
@@ -45,6 +45,7 @@ func rulesOf[R, S any](
 	creditControl func(sdk.Tx[R], CreditRequest) (Credit, error),
 	provision func(sdk.Tx[R], Range) (Provisioned, error),
 	statement func(sdk.View[R], Lookup) (S, error),
+	checkImport func(sdk.View[R], Lookup) (struct{}, error),
 ) sdk.Rules[R] {
 	methods := []sdk.Method[R]{
 		sdk.Write("open", "Opens an account with no money and no bundles.", b.open),
@@ -59,6 +60,7 @@ func rulesOf[R, S any](
 		sdk.Write("provision", "Opens up to 32 consecutive accounts, made up from a seed.", provision),
 		sdk.Read("balance", "Returns the balance, in millionths.", b.balance),
 		sdk.Read("account", "Returns every field of an account.", statement),
+		sdk.Read("check_import", "Declines an entry that breaks these rules. An import runs it on every key.", checkImport),
 	}
 	if b.quotes {
 		methods = append(methods, sdk.Read("quote", "Returns what a charge would cost.", b.quote))

@@ -40,6 +40,7 @@ func TestYearsOfBusinessAreAsTheModelSays(t *testing.T) {
 			for range 1000 {
 				w.step()
 			}
+			w.checkImportable()
 		}
 		w.compareFeeds()
 	}
@@ -168,5 +169,15 @@ func (w *twin) compareFeeds() {
 	}
 	if !maps.EqualFunc(fed, w.modelled, slices.Equal) {
 		w.Errorf("the rules gave\n%v, and the model\n%v", fed, w.modelled)
+	}
+}
+
+// checkImportable requires that an export of what the rules have made would pass their own check.
+func (w *twin) checkImportable() {
+	for _, name := range []string{"1", "2", "3", "4"} {
+		w.book.Call("check_import", model.AccountArgs{Account: name}).OK(nil)
+		if imsi := statement(w.book, name).IMSI; imsi != "" {
+			w.book.Call("check_import", model.AccountArgs{Account: imsi}).OK(nil)
+		}
 	}
 }

@@ -21,7 +21,7 @@ func Follow(t *testing.T, path string, setUp func(*testscript.Env) error) {
 	}
 	script := filepath.Join(t.TempDir(), "steps.txtar")
 	text := scriptOf(string(document))
-	if !strings.Contains(text, "rulebook upgrade") {
+	if !strings.Contains(text, "rulebook dev") {
 		t.Fatalf("the walk-through was not found:\n%s", text)
 	}
 	if err := os.WriteFile(script, []byte(text), 0o600); err != nil {

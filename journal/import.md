@@ -1,0 +1,32 @@
+# Importing balances
+
+## The problem
+
+Real balances could not be loaded. A trial had to write a method that creates money, and then remove it, and estimated 38 minutes for 30 million accounts. An export could not be loaded either.
+
+## Where the rows enter
+
+| Option | Why not, or why |
+|---|---|
+| A command that stores any entry | It is a way to make money in a running ledger, and needs a format level. Every row would cross the log and the wide area |
+| **The first snapshot** | Chosen. Nothing that replicas compute changes, and a wrong total leaves nothing behind. It cannot add to a cluster that exists |
+
+## How the rules check a row
+
+A new export of the module would need a new level of the module interface, and Lanterna must still build on the SDK of 1.4.0. So the check is an ordinary read with an agreed name.
+
+The first plan ran it on each row as that was parsed. But Lanterna's worst fault is between rows: an account whose IMSI has no SIM, which `swap_sim` could then give away. So the check runs once all are in, and again after any rejection.
+That needs each row's line afterwards. Reading the file twice would rule out pipes, so the keys and lines are kept, which takes about 17 bytes for a phone number.
+
+## What is not guessed
+
+- An empty or null number is rejected. A field that is left out is zero, since few systems have all of Lanterna's 28, but the import counts each.
+- A column that names nothing stops the import. A sheet only warns of one, but here a misspelt `balance` would zero every account.
+- Without `--rejects`, one bad row leaves no cluster.
+- Kept old rows are counted and left out. A first version has no table for them, and rejecting their entries would make most exports after a rewrite useless.
+- `--pause` is off, since a forgotten pause would stop the renewals of idle accounts. The overdue timers are counted before any replica starts.
+
+CSV goes through the sheets' own reader of cells, on a moving window, so both take the same spellings. Of 118 variants of two samples, none was misread. Times with a space in place of the T were refused at first, and are now read, since PostgreSQL writes them.
+
+## Speed
+
