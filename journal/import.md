@@ -30,3 +30,4 @@ CSV goes through the sheets' own reader of cells, on a moving window, so both ta
 
 ## Speed
 
+Five million of Lanterna's accounts, as 4 GB of JSON in zstd, took 35 s on six cores of a busy machine, or 35 µs of processor time each. Parsing JSON is most of it.

@@ -30,7 +30,9 @@ func Members(object []byte) iter.Seq2[[]byte, []byte] {
 
 // cutValue cuts off the next name or value within a list or an object. At their end it is empty.
 func cutValue(text []byte) (value, rest []byte) {
-	text = bytes.TrimLeft(text, " \t\r\n,:")
+	for len(text) > 0 && (text[0] <= ' ' || text[0] == ',' || text[0] == ':') {
+		text = text[1:]
+	}
 	for i, depth := 0, 0; i < len(text); i++ {
 		switch text[i] {
 		case '"':
