@@ -13,6 +13,5 @@ Each risky change for this release was attacked by a model that had not written 
 | Archives | An exporter that crosses an override may still stop at a bad last segment. Folder stores had no sweep of bad replies through the commands |
 | Clients | Not tried: an override under a feed, a site that drops every packet, feed lines of many megabytes, and dated copies through a lagging neighbour |
 | Lanterna | The costliest request found takes 985,000 of its 1,000,000 fuel. Not tried: kills during the conversion from 1.4.0, and a swap of SIMs that races their registration |
-| The drill | With `--via http`, an overload at an activation gave `bad_reply` for a minute: each waiting answer asks for the new description by itself, and those requests time out |
 | The drill | The floor's stations never dial again after a long cut. `elections` polls every 50 ms, so it may miss a brief takeover |
 | The release | `released` in `internal/proof/levels` must become 6 once level 6 has its fixtures. The package lacks `ccr`, which the gateway's guide uses. The audit's list of promises describes 1.3.0 |
