@@ -26,6 +26,7 @@ var kinds = map[string]func(*replica.Packet) bool{
 	"raft":          func(p *replica.Packet) bool { return p.Raft != nil },
 	"attestations":  func(p *replica.Packet) bool { return p.Attestation.Index != 0 && p.Note == nil },
 	"reports":       func(p *replica.Packet) bool { return p.Note != nil && p.Note.Report != nil },
+	"suspicions":    func(p *replica.Packet) bool { return p.Note != nil && p.Note.Suspicion != nil },
 	"appends":       raftKind(raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap),
 	"rolls":         carriesRoll,
 	"campaigns":     raftKind(raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow),
