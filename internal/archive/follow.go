@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -15,6 +16,15 @@ const followEvery, surveyEvery = 50 * time.Millisecond, 2 * time.Second
 // it waits for one, it calls pause, which may ask anything of the state, and is told whether that has reached the end of the log.
 // Results must wait in a Held until they are attested.
 func (s *State) Follow(ctx context.Context, emit node.Emit, pause func(atEnd bool) error) error {
+	return s.followWith(ctx, (*machine.Machine).KeepImages, emit, pause)
+}
+
+// FollowBlocks is Follow for a watcher of whole blocks.
+func (s *State) FollowBlocks(ctx context.Context, watch func(machine.Applied), pause func(atEnd bool) error) error {
+	return s.followWith(ctx, func(m *machine.Machine) { m.WatchBlocks(watch) }, nil, pause)
+}
+
+func (s *State) followWith(ctx context.Context, prepare func(*machine.Machine), emit node.Emit, pause func(atEnd bool) error) error {
 	for surveyed := (time.Time{}); ; {
 		last, err := s.next-1, error(nil)
 		if time.Since(surveyed) >= surveyEvery {
@@ -27,7 +37,7 @@ func (s *State) Follow(ctx context.Context, emit node.Emit, pause func(atEnd boo
 			}
 		}
 		if err == nil && last >= s.next {
-			err = s.runEach(ctx, last, emit, pause)
+			err = s.runEach(ctx, last, prepare, emit, pause)
 		} else if err == nil {
 			if err = pause(true); err == nil {
 				err = sleep(ctx, followEvery)
@@ -50,13 +60,13 @@ func (s *State) survey(ctx context.Context) (last uint64, err error) {
 	return max(e.last, s.next-1), err
 }
 
-func (s *State) runEach(ctx context.Context, last uint64, emit node.Emit, pause func(atEnd bool) error) error {
+func (s *State) runEach(ctx context.Context, last uint64, prepare func(*machine.Machine), emit node.Emit, pause func(atEnd bool) error) error {
 	for next, err := range s.archive.segments(ctx, s.next, last) {
 		if err == nil {
 			err = s.admit(ctx, next, node.End) // which may replace the machine
 		}
 		if err == nil {
-			s.Machine().KeepImages()
+			prepare(s.Machine())
 			_, err = s.run(ctx, next, node.End, emit)
 		}
 		if err == nil {

@@ -208,9 +208,7 @@ func followUnder(ctx context.Context, out *output, state *archive.State, world *
 	progress := replayProgress{terminal: isTerminal(os.Stderr), from: state.Index(), to: min(head.Index, world.Until.Index), since: time.Now(), shownAt: time.Now()}
 	defer progress.end()
 	reached := func() bool { return world.Done(state.Attested()) || state.Attested() >= world.Until.Index }
-	err := state.Follow(ctx, func(command []byte, r *machine.Receipt) {
-		world.Hear(state.Machine(), command, r, state.Attested())
-	}, func(atEnd bool) error {
+	err := state.FollowBlocks(ctx, func(a machine.Applied) { world.Hear(a, state.Attested()) }, func(atEnd bool) error {
 		progress.update(state.Index(), world.Calls())
 		isPresent := world.Until == node.End && state.Attested() >= head.Index && state.Machine().Time() > began.Add(archiveLag).UnixNano()
 		if world.Err() != nil || reached() || isPresent || atEnd && time.Since(began) >= archiveLag {

@@ -27,6 +27,7 @@ type onlooker struct {
 	sweptAt  uint64
 	under    *lifecycle.Catalog
 	swept    []Image
+	watch    func(Applied)
 	recorder *table.Recorder // for Current
 }
 
@@ -42,10 +43,14 @@ func (m *Machine) KeepImages() {
 // Images appends the entries that the command whose receipt Emit is hearing has read or written, and returns the catalog
 // under which it did so. They are valid until Emit returns.
 func (m *Machine) Images(dst []Image) ([]Image, *lifecycle.Catalog) {
-	if o := &m.onlooker; o.sweptAt == m.index && !m.latest().called {
+	return m.imagesOf(m.latest(), dst)
+}
+
+func (m *Machine) imagesOf(d *draft, dst []Image) ([]Image, *lifecycle.Catalog) {
+	if o := &m.onlooker; o.sweptAt == d.index && !d.called {
 		return append(dst, o.swept...), o.under
 	}
-	accesses := m.latest().writes()
+	accesses := d.writes()
 	for i := range accesses {
 		if a := &accesses[i]; len(a.Key()) > 0 {
 			dst = append(dst, Image{a.Key(), orNone(a.Before()), orNone(a.After()), a.Wrote()})

@@ -2,6 +2,7 @@ package rerate
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,11 +25,19 @@ type chunk struct {
 	time    int64
 	beyond  bool // it comes after the courses are compared
 	events  []event
-	images  []machine.Image
-	arena
+	homes   []uint16 // for each event: the shard of all its keys, or else several or none
+	lanes   []lane
 }
 
-// An event is a command that stored something or is to be run again, or one entry's part in a sweep step.
+// A lane holds the copies that one goroutine makes.
+type lane struct {
+	images []machine.Image
+	ran    machine.Ran
+	arena
+	_ [64]byte // keeps two lanes out of one cache line
+}
+
+// An event is a command, or one entry's part in a sweep step. It is left blank if it stored nothing, and is not to be run again.
 type event struct {
 	index  uint64
 	time   int64
@@ -49,73 +58,104 @@ type event struct {
 
 func (e *event) ok() bool { return e.outcome == machine.OK }
 
-// filling returns the chunk for the next command.
-func (w *World) filling(c *lifecycle.Catalog) *chunk {
+// filling returns the chunk for the next commands.
+func (w *World) filling(c *lifecycle.Catalog, beyond bool) *chunk {
 	if n := len(w.held); n > 0 {
 		last := w.held[n-1]
-		if last.beyond == w.beyond && len(last.events) < w.ChunkCommands && last.bytes < chunkBytes && (last.heard == c || sameCode(last.catalog, c)) {
+		if last.beyond == beyond && len(last.events) < w.ChunkCommands && last.bytes() < chunkBytes && (last.heard == c || sameCode(last.catalog, c)) {
 			last.heard = c
 			return last
 		}
 	}
-	next := new(chunk)
+	next := &chunk{lanes: make([]lane, 2*w.Workers)}
 	if n := len(w.spare); n > 0 {
 		next, w.spare = w.spare[n-1], w.spare[:n-1]
 	}
-	next.reset()
-	next.catalog, next.heard, next.beyond, next.events, next.images = c, c, w.beyond, next.events[:0], next.images[:0]
+	for i := range next.lanes {
+		l := &next.lanes[i]
+		l.reset()
+		l.images = l.images[:0]
+	}
+	next.catalog, next.heard, next.beyond, next.events, next.homes = c, c, beyond, next.events[:0], next.homes[:0]
 	w.held = append(w.held, next)
 	return next
 }
 
-// add copies the command that the world is hearing.
-func (c *chunk) add(w *World, encoded []byte, r *machine.Receipt) {
-	c.index, c.time = w.real.Index(), w.real.Time()
-	if command.KindOf(encoded) == command.KindSweep {
-		c.addSweep(w.images, w.real.Log())
-		return
+func (c *chunk) bytes() (n int) {
+	for i := range c.lanes {
+		n += c.lanes[i].bytes
 	}
-	written, wrote := w.real.Written()
-	wanted := wrote && (r.Outcome == machine.OK || w.AsSent)
-	for i := range w.images {
-		wanted = wanted || w.images[i].Wrote
-	}
-	if !wanted {
-		return
-	}
-	e := c.addEvent(w.images, w.real.Log())
-	if wrote {
-		e.method = &c.catalog.Active().Description.Methods[written.Method]
-		e.by, e.args, e.outcome = c.hold(written.By), c.hold(written.Args), r.Outcome
-	}
+	return n
 }
 
-func (c *chunk) addSweep(images []machine.Image, log entry.Log) {
+// extend makes room for more events, and returns the position of the first.
+func (c *chunk) extend(more int) int {
+	n := len(c.events)
+	c.events, c.homes = slices.Grow(c.events, more)[:n+more], slices.Grow(c.homes, more)[:n+more]
+	return n
+}
+
+// add copies the commands between two positions.
+func (c *chunk) add(a machine.Applied, from, to int, asSent bool) {
+	const leastShare = 32
+	c.index, c.time = a.Place(to - 1)
+	if first := &c.lanes[0].ran; to-from == 1 {
+		if a.Read(from, first); first.Kind == command.KindSweep {
+			c.addSweep(first)
+			return
+		}
+	}
+	base, parts := c.extend(to-from)-from, min(len(c.lanes), 1+(to-from)/leastShare)
+	a.Spread(parts, func(part int) {
+		l := &c.lanes[part]
+		for i := from + (to-from)*part/parts; i < from+(to-from)*(part+1)/parts; i++ {
+			r, e := &l.ran, &c.events[base+i]
+			a.Read(i, r)
+			*e, c.homes[base+i] = event{}, none
+			e.index, e.time = a.Place(i)
+			if !(r.Wrote && (r.Outcome == machine.OK || asSent)) && !slices.ContainsFunc(r.Images, func(image machine.Image) bool { return image.Wrote }) {
+				continue
+			}
+			if c.fill(l, base+i, r.Images, r.Log); r.Wrote {
+				e.method = &c.catalog.Active().Description.Methods[r.Method]
+				e.by, e.args, e.outcome = l.hold(r.By), l.hold(r.Args), r.Outcome
+			}
+		}
+	})
+}
+
+func (c *chunk) addSweep(r *machine.Ran) {
 	logs := map[string]entry.Log{}
-	for step := range log.Steps() {
+	for step := range r.Log.Steps() {
 		own := logs[string(step.Key)]
 		own.Add(&step)
 		logs[string(step.Key)] = own
 	}
-	for i := range images {
-		c.addEvent(images[i:i+1], logs[string(images[i].Key)]).swept = true
+	base := c.extend(len(r.Images))
+	for i := range r.Images {
+		c.events[base+i] = event{index: c.index, time: c.time, swept: true}
+		c.fill(&c.lanes[0], base+i, r.Images[i:i+1], logs[string(r.Images[i].Key)])
 	}
 }
 
-func (c *chunk) addEvent(images []machine.Image, log entry.Log) *event {
-	first := len(c.images)
+// fill gives the event at a position copies of its images and its log.
+func (c *chunk) fill(l *lane, position int, images []machine.Image, log entry.Log) {
+	first := len(l.images)
 	for i := range images {
 		image := &images[i]
-		key := c.hold(image.Key)
-		before := c.holdRecord(key, image.Before)
+		key := l.hold(image.Key)
+		before := l.holdRecord(key, image.Before)
 		after := before
 		if image.Wrote {
-			after = c.holdRecord(key, image.After)
+			after = l.holdRecord(key, image.After)
 		}
-		c.images = append(c.images, machine.Image{Key: key, Before: before, After: after, Wrote: image.Wrote})
+		l.images = append(l.images, machine.Image{Key: key, Before: before, After: after, Wrote: image.Wrote})
 	}
-	c.events = append(c.events, event{index: c.index, time: c.time, images: c.images[first:], log: c.hold(log)})
-	return &c.events[len(c.events)-1]
+	e := &c.events[position]
+	e.images, e.log, c.homes[position] = l.images[first:], l.hold(log), several
+	if len(images) == 1 {
+		c.homes[position], e.shards = shardOf(images[0].Key), c.homes[position:position+1]
+	}
 }
 
 // later finds what the real course had at an earlier index. It is built only if someone asks.
@@ -166,7 +206,7 @@ type arena struct {
 func (a *arena) reset() { a.used, a.bytes = 0, 0 }
 
 func (a *arena) hold(b []byte) []byte {
-	const block = 1 << 20
+	const block = 256 << 10
 	if a.bytes += len(b); len(b) == 0 || len(b) > block {
 		return bytes.Clone(b)
 	}

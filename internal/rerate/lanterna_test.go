@@ -3,6 +3,7 @@ package rerate_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,7 @@ type carrier struct {
 
 const subscribers = 192
 
-func lanterna(t *testing.T, version int) rerate.Rules {
+func lanterna(t testing.TB, version int) rerate.Rules {
 	return built(t, fmt.Sprint("../../examples/lanterna/v", version))
 }
 
@@ -86,6 +87,9 @@ func TestARefundOfLanternaIsAsItsModelSaysAndIsPaidOnce(t *testing.T) {
 	r := must(c.replay(rerate.Options{}, under, 0))
 	balance := func(l *model.Ledger, account string) int64 {
 		return l.Apply(time.Unix(0, c.now), &model.BalanceArgs{Account: account}).Reply.(*model.BalanceReply).Balance
+	}
+	if !slices.IsSortedFunc(r.Differences, func(a, b rerate.Difference) int { return strings.Compare(a.Key, b.Key) }) {
+		t.Error("the keys are out of order")
 	}
 	got := money(r)
 	for account := range c.was.Names() {

@@ -35,7 +35,7 @@ func rulesOf(module []byte) rerate.Rules {
 	return rerate.Rules{Module: module, Description: must(loader.Load(protocol.HashOf(module), module)).Description()}
 }
 
-func built(t *testing.T, folder string) rerate.Rules {
+func built(t testing.TB, folder string) rerate.Rules {
 	return rulesOf(must(build.Module(t.Context(), folder)))
 }
 
@@ -50,13 +50,13 @@ func shop(t *testing.T, layout int, terms string) rerate.Rules {
 // A ledger is a machine that keeps its log.
 type ledger struct {
 	*machine.Machine
-	t       *testing.T
+	t       testing.TB
 	genesis machine.Genesis
 	now     int64
 	log     []machine.Batch
 }
 
-func newLedger(t *testing.T, first rerate.Rules) *ledger {
+func newLedger(t testing.TB, first rerate.Rules) *ledger {
 	l := &ledger{t: t, now: time.Date(2027, 1, 4, 19, 0, 0, 0, time.UTC).UnixNano()}
 	l.genesis = machine.Genesis{Voters: 1, Level: release.Highest, Time: l.now, Module: first.Module}
 	l.Machine = must(machine.New(l.genesis, machine.Options{Loader: loader}))
@@ -117,7 +117,6 @@ func (l *ledger) sweep() {
 func (l *ledger) replay(o rerate.Options, under map[uint32]rerate.Rules, unattested uint64) (*rerate.Report, error) {
 	m := must(machine.New(l.genesis, machine.Options{Loader: loader, Workers: 2, Grain: 4}))
 	defer m.Close()
-	m.KeepImages()
 	for version := range under {
 		o.Versions = append(o.Versions, version)
 	}
@@ -131,8 +130,9 @@ func (l *ledger) replay(o rerate.Options, under map[uint32]rerate.Rules, unattes
 	}
 	w, last := rerate.New(o), l.Index()-unattested
 	defer w.Close()
-	for _, b := range l.log {
-		must(0, m.Apply(b.Time, b.Commands, func(i int, r *machine.Receipt) { w.Hear(m, b.Commands[i], r, min(m.Index()/50*50, last)) }))
+	m.WatchBlocks(func(a machine.Applied) { w.Hear(a, min(m.Index()/50*50, last)) })
+	for some := range slices.Chunk(l.log, 7) {
+		must(0, m.ApplyAll(some))
 		m.Settle(m.Index())
 	}
 	return w.Finish(m, last)

@@ -96,8 +96,29 @@ func (w *World) Finish(m *machine.Machine, attested uint64) (*Report, error) {
 		r.Differences = append(r.Differences, found...)
 		return err
 	})
-	slices.SortFunc(r.Differences, func(a, b Difference) int { return strings.Compare(a.Key, b.Key) })
+	sortByKey(r.Differences, 2*w.Workers)
 	return r, err
+}
+
+// sortByKey sorts on about so many goroutines. The list comes in the order of the keys' hashes, so any part of it is a fair sample.
+func sortByKey(list []Difference, goroutines int) {
+	const sample = 31
+	byKey := func(a, b Difference) int { return strings.Compare(a.Key, b.Key) }
+	if goroutines < 2 || len(list) < 2*sample {
+		slices.SortFunc(list, byKey)
+		return
+	}
+	pivot, lower := slices.SortedFunc(slices.Values(list[len(list)/2:][:sample]), byKey)[sample/2].Key, 0
+	for i := range list {
+		if list[i].Key < pivot {
+			list[i], list[lower] = list[lower], list[i]
+			lower++
+		}
+	}
+	var both sync.WaitGroup
+	both.Go(func() { sortByKey(list[:lower], goroutines/2) })
+	sortByKey(list[lower:], goroutines/2)
+	both.Wait()
 }
 
 // compareAll empties a shard.

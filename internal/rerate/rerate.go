@@ -66,8 +66,8 @@ type World struct {
 
 	// These follow the real course.
 	real   *machine.Machine
-	images []machine.Image
-	held   []*chunk // that are yet to be run; the last is being filled
+	first  machine.Ran // of the latest block
+	held   []*chunk    // that are yet to be run; the last is being filled
 	spare  []*chunk
 	beyond bool // it has passed Until
 	later  later
@@ -106,23 +106,32 @@ func (w *World) Done(attested uint64) bool {
 	return w.beyond && !slices.ContainsFunc(w.held, func(c *chunk) bool { return !c.beyond && c.index > attested })
 }
 
-// Hear takes the command whose receipt a machine's Emit is hearing. The machine must keep images.
-func (w *World) Hear(m *machine.Machine, command []byte, r *machine.Receipt, attested uint64) {
+// Hear takes the next commands of the real course. Its results are attested through an index.
+func (w *World) Hear(a machine.Applied, attested uint64) {
 	if w.err != nil {
 		return
 	}
-	var c *lifecycle.Catalog
-	w.real = m
-	w.images, c = m.Images(w.images[:0])
-	index, time := m.Index(), m.Time()
-	w.beyond = w.beyond || index > w.Until.Index || time > w.Until.Time || c.Active().Number > w.Until.Version
-	if w.report.First == 0 {
-		if w.beyond || index < w.FromIndex || time < w.FromTime || w.origin(c, c.Active().Number) == 0 {
+	a.Read(0, &w.first)
+	c, from, to := w.first.Catalog, 0, 0
+	firstWhere := func(holds func(index uint64, time int64) bool) int {
+		return sort.Search(a.Len(), func(i int) bool { return holds(a.Place(i)) })
+	}
+	if c.Active().Number <= w.Until.Version {
+		to = firstWhere(func(index uint64, time int64) bool { return index > w.Until.Index || time > w.Until.Time })
+	}
+	if w.real, w.beyond = a.Machine(), to < a.Len(); w.report.First == 0 {
+		from = firstWhere(func(index uint64, time int64) bool { return index >= w.FromIndex && time >= w.FromTime })
+		if from >= to || w.origin(c, c.Active().Number) == 0 {
 			return
 		}
-		w.report.First = index
+		w.report.First, _ = a.Place(from)
 	}
-	w.filling(c).add(w, command, r)
+	if from < to {
+		w.filling(c, false).add(a, from, to, w.AsSent)
+	}
+	if w.beyond {
+		w.filling(c, true).add(a, to, a.Len(), false)
+	}
 	for len(w.held) > 1 && w.held[0].index <= attested && !w.held[0].beyond && w.err == nil {
 		w.err = w.runFirst(attested)
 	}
@@ -151,7 +160,7 @@ func (w *World) runFirst(attested uint64) error {
 	if err := w.adopt(c.catalog); err != nil {
 		return err
 	}
-	if err := w.run(events); err != nil {
+	if err := w.run(events, c.homes); err != nil {
 		return fmt.Errorf("before index %d: %w", c.index+1, err)
 	}
 	if w.report.Last, w.report.time = c.index, c.time; !c.beyond {

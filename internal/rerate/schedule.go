@@ -21,6 +21,9 @@ import (
 
 const shards = 512
 
+// These stand in for the shard of an event.
+const several, none = shards, shards + 1
+
 // After so many tries a chunk is run by one worker, to whom no key is a stray.
 const sharedTries = 3
 
@@ -95,17 +98,19 @@ func (s *shard) commit() {
 }
 
 // run runs some events, and keeps their results.
-func (w *World) run(events []event) error {
-	for try := 1; len(events) > 0; try++ {
+func (w *World) run(events []event, homes []uint16) error {
+	for try := 1; ; try++ {
 		for _, k := range w.workers {
 			k.begin(try > sharedTries)
 		}
 		if try > sharedTries {
 			for i := range events {
-				w.workers[0].run(&events[i])
+				if homes[i] != none {
+					w.workers[0].run(&events[i])
+				}
 			}
 		} else {
-			w.share(events)
+			w.share(w.enqueue(events, homes, try > 1))
 		}
 		for _, k := range w.workers {
 			if k.err != nil {
@@ -122,12 +127,10 @@ func (w *World) run(events []event) error {
 			clear(w.shards[i].fresh)
 		}
 	}
-	return nil
 }
 
-// share runs events on all workers.
-func (w *World) share(events []event) {
-	busy := w.enqueue(events)
+// share runs some shards' queues on all workers.
+func (w *World) share(busy []uint16) {
 	ready := make(chan uint16, shards)
 	for _, i := range busy {
 		ready <- i
@@ -148,28 +151,18 @@ func (w *World) share(events []event) {
 }
 
 // enqueue fills the shards' queues, and returns those that have any events, the longest first.
-func (w *World) enqueue(events []event) (busy []uint16) {
+func (w *World) enqueue(events []event, homes []uint16, strayed bool) (busy []uint16) {
 	for i := range w.shards {
 		w.shards[i].queue, w.shards[i].next = w.shards[i].queue[:0], 0
 	}
-	all := make([]uint16, 0, 2*len(events))
 	for i := range events {
-		e, first := &events[i], len(all)
-		for _, images := range [...][]machine.Image{e.images, e.strays} {
-			for j := range images {
-				if s := shardOf(images[j].Key); !slices.Contains(all[first:], s) {
-					all = append(all, s)
-				}
-			}
+		e, its := &events[i], homes[i:i+1] // Most events are not read here, since they lie in other cores' caches.
+		if homes[i] == none {
+			continue
+		} else if homes[i] == several || strayed {
+			its = e.findShards()
 		}
-		if len(all) == first {
-			all = append(all, uint16(i%shards))
-		}
-		e.shards = all[first:]
-		if len(e.shards) > 1 {
-			e.arrived.Store(0)
-		}
-		for _, s := range e.shards {
+		for _, s := range its {
 			if w.shards[s].queue = append(w.shards[s].queue, e); len(w.shards[s].queue) == 1 {
 				busy = append(busy, s)
 			}
@@ -177,6 +170,21 @@ func (w *World) enqueue(events []event) (busy []uint16) {
 	}
 	slices.SortFunc(busy, func(a, b uint16) int { return len(w.shards[b].queue) - len(w.shards[a].queue) })
 	return busy
+}
+
+func (e *event) findShards() []uint16 {
+	e.shards = make([]uint16, 0, 4)
+	for _, images := range [...][]machine.Image{e.images, e.strays} {
+		for i := range images {
+			if s := shardOf(images[i].Key); !slices.Contains(e.shards, s) {
+				e.shards = append(e.shards, s)
+			}
+		}
+	}
+	if e.arrived.Store(0); len(e.shards) == 0 {
+		e.shards = append(e.shards, uint16(e.index%shards))
+	}
+	return e.shards
 }
 
 // drain runs a shard's queue, and reports whether it reached the end. If not, whoever runs the event at which it stopped makes it ready again.
