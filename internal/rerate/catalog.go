@@ -40,6 +40,7 @@ func (w *World) adopt(c *lifecycle.Catalog) error {
 	if w.course != nil && sameCode(w.course.heard, c) {
 		return nil
 	}
+	w.later = later{}
 	next := &course{heard: c, catalogs: [...]*lifecycle.Catalog{c.Unscheduled(), c.Unscheduled()}}
 	for _, v := range c.Versions {
 		origin := w.origin(c, v.Number)

@@ -23,9 +23,11 @@ type worker struct {
 	reader   *machine.Reader // of that
 
 	// These are of one try at a chunk.
-	alone, strayed bool
-	err            error
-	counts         counts
+	try    int
+	looked bool // for a stray
+	spoilt bool // by one that it could not read, or did not hold
+	err    error
+	counts counts
 	arena
 
 	event *event
@@ -46,8 +48,8 @@ type slot struct {
 	met, written  bool // by the call in the other course
 }
 
-func (k *worker) begin(alone bool) {
-	k.alone, k.strayed, k.counts = alone, false, counts{}
+func (k *worker) begin(try int) {
+	k.try, k.looked, k.spoilt, k.err, k.counts = try, false, false, nil, counts{}
 	k.reset()
 }
 
@@ -102,11 +104,11 @@ func (k *worker) follow(e *event) error {
 func (k *worker) open(image *machine.Image) *slot {
 	k.slots = append(k.slots, slot{Image: image})
 	s, shard := &k.slots[len(k.slots)-1], shardOf(image.Key)
-	if k.alone || slices.Contains(k.event.shards, shard) {
+	if k.try > sharedTries || slices.Contains(k.event.shards, shard) {
 		s.shard = &k.shards[shard]
 		s.state, s.found = s.shard.get(image.Key)
 	} else {
-		k.strayed = true
+		k.spoilt = true
 	}
 	s.before = s.record(image.Key, image.Before)
 	s.would = s.before
@@ -122,6 +124,10 @@ func (k *worker) slot(key []byte) *slot {
 	}
 	e := k.event
 	i := slices.IndexFunc(e.strays, func(image machine.Image) bool { return bytes.Equal(image.Key, key) })
+	if k.looked = true; k.try == blind {
+		k.spoilt = true
+		return k.open(&machine.Image{Key: bytes.Clone(key)})
+	}
 	if i < 0 {
 		key, r := append([]byte{}, key...), k.realAt(key, e.index)
 		if r.Key != nil {

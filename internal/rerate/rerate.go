@@ -72,7 +72,9 @@ type World struct {
 	beyond bool // it has passed Until
 	later  later
 
-	course  *course // of the latest chunk to be run
+	ahead   chan bool // says whether the first chunk's try in the background has stood; nil if there is none
+	strayed bool      // the latest chunk has
+	course  *course   // of the latest chunk to be run
 	rules   map[uint32]Rules
 	shards  [shards]shard
 	workers []*worker
@@ -90,6 +92,9 @@ func New(o Options) *World {
 
 // Close ends its instances.
 func (w *World) Close() {
+	if w.ahead != nil {
+		<-w.ahead
+	}
 	for _, k := range w.workers {
 		k.close()
 	}
@@ -132,8 +137,15 @@ func (w *World) Hear(a machine.Applied, attested uint64) {
 	if w.beyond {
 		w.filling(c, true).add(a, to, a.Len(), false)
 	}
-	for len(w.held) > 1 && w.held[0].index <= attested && !w.held[0].beyond && w.err == nil {
-		w.err = w.runFirst(attested)
+	isReady := func(i int) bool {
+		return len(w.held) > i+1 && w.held[i].index <= attested && !w.held[i].beyond && w.err == nil
+	}
+	for w.ahead == nil && isReady(0) || isReady(1) {
+		if w.ahead == nil && !w.strayed {
+			w.err = w.beginFirst()
+		} else {
+			w.err = w.runFirst(attested)
+		}
 	}
 }
 
@@ -143,6 +155,18 @@ func (w *World) origin(c *lifecycle.Catalog, version uint32) uint32 {
 		version = c.Versions[version-1].Restores
 	}
 	return version
+}
+
+// beginFirst tries the first chunk in the background, while the real course goes on. That try cannot read the real course, so a stray spoils it.
+func (w *World) beginFirst() error {
+	c := w.held[0]
+	if err := w.adopt(c.catalog); err != nil {
+		return err
+	}
+	done := make(chan bool, 1)
+	w.ahead = done
+	go func() { done <- w.try(c.events, c.homes, blind) }()
+	return nil
 }
 
 // runFirst runs the commands of the first chunk that are attested. It keeps the rest only to read the real course from.
@@ -156,7 +180,6 @@ func (w *World) runFirst(attested uint64) error {
 		}
 		c.index, c.time = events[len(events)-1].index, events[len(events)-1].time
 	}
-	w.later = later{}
 	if err := w.adopt(c.catalog); err != nil {
 		return err
 	}

@@ -24,8 +24,8 @@ const shards = 512
 // These stand in for the shard of an event.
 const several, none = shards, shards + 1
 
-// After so many tries a chunk is run by one worker, to whom no key is a stray.
-const sharedTries = 3
+// Tries are numbered from 1, but for that in the background. After some, one worker runs the chunk, and so holds every shard.
+const blind, sharedTries = 0, 3
 
 type shard struct {
 	kept  map[string]state // before this chunk
@@ -97,36 +97,46 @@ func (s *shard) commit() {
 	clear(s.fresh)
 }
 
-// run runs some events, and keeps their results.
+// run runs some events, unless the background has, and keeps their results.
 func (w *World) run(events []event, homes []uint16) error {
-	for try := 1; ; try++ {
-		for _, k := range w.workers {
-			k.begin(try > sharedTries)
+	stands := w.ahead != nil && <-w.ahead
+	w.ahead, w.later, w.strayed = nil, later{}, false
+	for try := 1; !stands; try++ {
+		stands = w.try(events, homes, try)
+		w.strayed = w.strayed || slices.ContainsFunc(w.workers, func(k *worker) bool { return k.looked })
+	}
+	for _, k := range w.workers {
+		if k.err != nil {
+			return k.err
 		}
-		if try > sharedTries {
-			for i := range events {
-				if homes[i] != none {
-					w.workers[0].run(&events[i])
-				}
+		w.report.add(&k.counts)
+	}
+	return w.checkGroups(w.report.flows)
+}
+
+// try runs some events once, and reports whether that stands. If so, the workers have its counts or its error.
+func (w *World) try(events []event, homes []uint16, try int) (stands bool) {
+	for _, k := range w.workers {
+		k.begin(try)
+	}
+	if try <= sharedTries {
+		w.share(w.enqueue(events, homes, try > 1))
+	} else {
+		for i := range events {
+			if homes[i] != none {
+				w.workers[0].run(&events[i])
 			}
-		} else {
-			w.share(w.enqueue(events, homes, try > 1))
-		}
-		for _, k := range w.workers {
-			if k.err != nil {
-				return k.err
-			}
-		}
-		if !slices.ContainsFunc(w.workers, func(k *worker) bool { return k.strayed }) {
-			for _, k := range w.workers {
-				w.report.add(&k.counts)
-			}
-			return cmp.Or(w.eachShard(func(_ *worker, s *shard) error { s.commit(); return nil }), w.checkGroups(w.report.flows))
-		}
-		for i := range w.shards {
-			clear(w.shards[i].fresh)
 		}
 	}
+	stands = !slices.ContainsFunc(w.workers, func(k *worker) bool { return k.spoilt })
+	w.eachShard(func(_ *worker, s *shard) error {
+		if stands {
+			s.commit()
+		}
+		clear(s.fresh)
+		return nil
+	})
+	return stands
 }
 
 // share runs some shards' queues on all workers.
