@@ -86,6 +86,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A smaller runtime](a-smaller-runtime.md): the build closes what cannot run, and the linker drops it.
 - [Lean modules](lean-modules.md): a second form for ordinary calls, which begin again in the whole one if they must.
 - [Recalled lists](recalled-lists.md): the codec copies the elements that did not change.
+- [The sandbox's edge](the-sandboxs-edge.md): lists in one pass, conversions in place, and the bounds that stopped the rest.
 - [The host encodes](host-side-codec.md): rules see plain structs.
 - [Keeping ordinary Go off the heap](sdk-and-the-heap.md): the SDK's arena and its warm-up.
 - [Lanterna's rules](lanterna-rules.md): a tariff that is believable and can be checked.
@@ -137,6 +138,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [One way in](one-way-in.md): one path and one tree of shares for every call, and overload with short timeouts.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
+- [What Diameter costs](what-diameter-costs.md): traces as bytes, and two wastes in the gateway.
 - [Gateways compare their terms](gateways-compare-terms.md): how settings that decide a price are kept alike.
 - [Diameter in its wire form](diameter-wire-form.md): messages are read and written in place.
 - [Importing balances](import.md): the first snapshot in place of a command, a check that sees every row, and what is never guessed.
@@ -153,6 +155,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Reading people's files](reading-files.md): one place that turns bytes into text.
 - [A first start on empty volumes](first-start.md): telling it from the loss of them all.
 - [Building a release](releases.md): the same bytes from any folder, with no registry.
+- [A guided build](a-guided-build.md): a profile for releases alone, so that CI compiles no more.
 - [A new user's first hour](new-user.md): every stumble of three newcomers, and tests that failed on two cores.
 - [The console, and what operators see](console.md): a survey on demand, liveness, and rotating credentials.
 

@@ -14,7 +14,7 @@ builds:
     goos: [linux, darwin]
     goarch: [amd64, arm64]
     env: [CGO_ENABLED=0]
-    flags: [-trimpath, -buildvcs=false]
+    flags: [-trimpath, -buildvcs=false, -pgo=packaging/release.pgo]
     ldflags: [-w] # profiles and stack traces need no DWARF
     mod_timestamp: "946684800" # the start of 2000
   - <<: *program

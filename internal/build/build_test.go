@@ -27,7 +27,7 @@ func TestTheSameSourcesGiveTheSameModule(t *testing.T) {
 		t.Fatalf("got %.8q, %v", first, err)
 	}
 	t.Setenv("GOARCH", "arm64")
-	t.Setenv("GOFLAGS", "-race")
+	t.Setenv("GOFLAGS", "-race -pgo=/no/such/profile")
 	if second, err := Module(t.Context(), project(t, source)); err != nil || !bytes.Equal(first, second) {
 		t.Errorf("another folder and environment gave another module, or %v", err)
 	}

@@ -43,7 +43,7 @@ func (t toolchain) command(ctx context.Context, folder string, args ...string) *
 	if t.linked {
 		program, env = filepath.Join(t.GOROOT, "bin", "go"), append(env, "GOROOT="+t.GOROOT, "GOTOOLCHAIN=local")
 	}
-	cmd := exec.CommandContext(ctx, program, append(args, "-buildvcs=false", "-race=false", "-cover=false", ".")...)
+	cmd := exec.CommandContext(ctx, program, append(args, "-buildvcs=false", "-race=false", "-cover=false", "-pgo=auto", ".")...)
 	cmd.Dir = folder
 	cmd.Env = append(cmd.Environ(), env...)
 	return cmd
