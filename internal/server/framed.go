@@ -8,7 +8,6 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/framed"
 	"example.com/rulebook/internal/server/budget"
-	"example.com/rulebook/internal/socket"
 )
 
 // farewellWithin is how long a client has to read a framed connection's last messages, and hang up.
@@ -39,7 +38,7 @@ func (s *Server) serveFramed(c *conn) {
 	} else {
 		st, in := s.newStream(ctx, c, writer), framed.NewReader(c.plain, api.MaxMessageBytes)
 		in.Hold = c.account.Hold
-		st.reading = s.poller.Adopt(c.toll.Conn, socket.Client)
+		st.reading = s.poller.Adopt(c.toll.Conn)
 		go func() {
 			defer hungUp()
 			st.reading.Run(func() { in.Each(st.takeEncoded) })

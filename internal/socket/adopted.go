@@ -12,7 +12,6 @@ import (
 // adopted is a socket that a Poller watches, and Go's runtime does not.
 type adopted struct {
 	poller *Poller
-	group  *group
 
 	mu sync.RWMutex // held for reading during each system call, so that none meets a number that has been reused
 	fd int          // or -1, once it is closed
@@ -27,14 +26,14 @@ type adopted struct {
 	readBy, writeBy deadline
 }
 
-// readCost is what a read counts for beside its bytes.
-const readCost = 512
+// A reader that is a guest leaves once it has read guestBytes. A read counts for readCost beside its bytes.
+const guestBytes, readCost = 8 << 10, 512
 
 // read calls a transfer's step until that has finished.
 func (a *adopted) read(t *transfer) error {
 	for {
 		if !a.drained {
-			if a.reader.spent > a.group.guestBytes {
+			if a.reader.spent > guestBytes {
 				a.reader.Leave()
 			}
 			finished, err := a.try(t.step, &a.readBy)
@@ -95,7 +94,7 @@ func (a *adopted) close() error {
 	if fd < 0 {
 		return net.ErrClosed
 	}
-	a.poller.forget(a, fd)
+	a.poller.forget(fd)
 	a.readBy.set(time.Time{}, nil)
 	a.writeBy.set(time.Time{}, nil)
 	err := syscall.Close(fd)

@@ -9,13 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// epoll has a set for each kind of connection, and a timer. One more set holds those, and is the only descriptor
+// epoll has a set of sockets, and a timer. An outer set holds both, and is the only descriptor
 // that Go's runtime knows. So the poller waits as any goroutine does, and none of these calls can block.
 type epoll struct {
 	file   *os.File
 	outer  int
 	timer  int
-	sets   [kinds]int
+	set    int
 	events []unix.EpollEvent
 }
 
@@ -32,10 +32,8 @@ func openKernel() kernel {
 	k.outer = keep(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
 	k.timer = keep(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK))
 	failed = failed || unix.EpollCtl(k.outer, unix.EPOLL_CTL_ADD, k.timer, &unix.EpollEvent{Events: unix.EPOLLIN}) != nil
-	for i := range k.sets {
-		k.sets[i] = keep(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
-		failed = failed || unix.EpollCtl(k.outer, unix.EPOLL_CTL_ADD, k.sets[i], &unix.EpollEvent{}) != nil
-	}
+	k.set = keep(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
+	failed = failed || unix.EpollCtl(k.outer, unix.EPOLL_CTL_ADD, k.set, &unix.EpollEvent{}) != nil
 	if failed || unix.SetNonblock(k.outer, true) != nil {
 		for _, fd := range opened {
 			unix.Close(fd)
@@ -52,9 +50,7 @@ func openKernel() kernel {
 func (k *epoll) close() {
 	k.file.Close()
 	unix.Close(k.timer)
-	for _, set := range k.sets {
-		unix.Close(set)
-	}
+	unix.Close(k.set)
 }
 
 func (k *epoll) each(f func() (done bool)) {
@@ -66,11 +62,11 @@ func (k *epoll) each(f func() (done bool)) {
 
 func (k *epoll) ready() bool { return look(k.outer, k.events) > 0 }
 
-func (k *epoll) poll(kind Kind, events []event) []event {
-	n := look(k.sets[kind], k.events)
+func (k *epoll) poll(events []event) []event {
+	n := look(k.set, k.events)
 	for n == len(k.events) {
 		k.events = append(k.events, make([]unix.EpollEvent, n)...)
-		n += look(k.sets[kind], k.events[n:])
+		n += look(k.set, k.events[n:])
 	}
 	for _, e := range k.events[:n] {
 		const ends = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
@@ -90,13 +86,13 @@ func look(set int, events []unix.EpollEvent) int {
 	}
 }
 
-func (k *epoll) watch(kind Kind, socket uintptr) (int, error) {
+func (k *epoll) watch(socket uintptr) (int, error) {
 	fd, err := unix.FcntlInt(socket, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
 	const changes = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
-	if err = unix.EpollCtl(k.sets[kind], unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: changes, Fd: int32(fd)}); err != nil {
+	if err = unix.EpollCtl(k.set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: changes, Fd: int32(fd)}); err != nil {
 		unix.Close(fd)
 	}
 	return fd, err
@@ -104,14 +100,14 @@ func (k *epoll) watch(kind Kind, socket uintptr) (int, error) {
 
 // The next three fail only for descriptors that are not open.
 
-func (k *epoll) forget(kind Kind, fd int) { unix.EpollCtl(k.sets[kind], unix.EPOLL_CTL_DEL, fd, nil) }
+func (k *epoll) forget(fd int) { unix.EpollCtl(k.set, unix.EPOLL_CTL_DEL, fd, nil) }
 
-func (k *epoll) listen(kind Kind, on bool) {
+func (k *epoll) listen(on bool) {
 	var e unix.EpollEvent
 	if on {
 		e.Events = unix.EPOLLIN
 	}
-	unix.EpollCtl(k.outer, unix.EPOLL_CTL_MOD, k.sets[kind], &e)
+	unix.EpollCtl(k.outer, unix.EPOLL_CTL_MOD, k.set, &e)
 }
 
 func (k *epoll) setTimer(after time.Duration) {

@@ -6,21 +6,20 @@ import (
 	"time"
 )
 
-// A Kind of connection has its own times to be read.
-type Kind int
-
-// Each round reads them in this order.
 const (
-	Peer Kind = iota
-	Client
-	kinds
+	// timerSlack is how late a round may be.
+	timerSlack = 100 * time.Microsecond
+	// mostPasses is how often a round looks at the sockets. A later pass finds what came during the one before.
+	mostPasses = 2
+	// roundsInARow is how many may follow each other before other goroutines get a turn.
+	roundsInARow = 4
 )
 
 // A Poller reads many connections on one goroutine, and keeps one alarm.
 //
 // Waking a thread costs more than a small message does, and Go's runtime wakes one for each. So the poller takes
 // sockets away from the runtime, and works in rounds. A round runs the reader of each socket that is ready, as a Task,
-// and then tells its owner. The poller can rest a kind of connection until some time: what arrives meanwhile wakes
+// and then tells its owner. The owner can have it rest until some time: what arrives meanwhile wakes
 // nobody, and waits in its socket. Otherwise the first byte begins a round, so an idle poller is prompt and costs nothing.
 //
 // Where the system has no epoll it adopts nothing, and readers stay on their own goroutines.
@@ -30,31 +29,27 @@ type Poller struct {
 	kernel        kernel
 
 	mu      sync.Mutex
-	groups  [kinds]group
 	sockets map[int]*adopted // by descriptor
-	alarmAt time.Duration    // since began, or 0
-	timerAt time.Duration    // what the kernel has been told
 	awake   bool             // a round is under way, and will end by telling the kernel
 	closed  bool
 
-	hosts        int // calls of Host that are under way
-	guests, idle []*Task
+	alarmAt, restsUntil time.Duration // since began, or 0
+	timerAt             time.Duration // what the kernel has been told
+	listening           bool          // likewise
+
+	hosts         int // calls of Host that are under way
+	guests, spare []*Task
+
+	// Only rounds use these.
+	events []event
+	ready  []*Task
 }
 
-// group is the connections of one kind.
-type group struct {
-	kind       Kind
-	guestBytes int           // that one may read in a round, before it leaves
-	restsUntil time.Duration // since began
-	listening  bool          // as the kernel has been told
-}
-
-// NewPoller starts one, which calls before and after around each round. They must not wait long.
+// NewPoller starts one. It calls before if a round has anything to read, and after at the end of each. They must not wait long.
 func NewPoller(before, after func()) *Poller { return newPoller(openKernel(), before, after) }
 
 func newPoller(k kernel, before, after func()) *Poller {
 	p := &Poller{before: before, after: after, began: time.Now(), kernel: k, sockets: map[int]*adopted{}}
-	p.groups = [kinds]group{{kind: Peer, guestBytes: 256 << 10}, {kind: Client, guestBytes: 8 << 10}}
 	p.arm()
 	go p.run()
 	return p
@@ -62,14 +57,13 @@ func newPoller(k kernel, before, after func()) *Poller {
 
 // Adopt takes a connection that nobody is using just now, and clears its deadlines. From then on only the task
 // that it returns may read it. That is nil if the connection is left as it was, as it is by a nil Poller.
-func (p *Poller) Adopt(c *Conn, kind Kind) *Task {
+func (p *Poller) Adopt(c *Conn) *Task {
 	if p == nil || c.raw == nil {
 		return nil
 	}
 	c.changing.Lock()
 	defer c.changing.Unlock()
-	a := &adopted{poller: p, group: &p.groups[kind], reader: new(Task), room: make(chan struct{}, 1)}
-	watched := false
+	a, watched := &adopted{poller: p, reader: new(Task), room: make(chan struct{}, 1)}, false
 	if c.raw.Control(func(socket uintptr) { watched = p.watch(a, socket) }); !watched {
 		return nil
 	}
@@ -85,17 +79,17 @@ func (p *Poller) watch(a *adopted, socket uintptr) bool {
 		return false
 	}
 	var err error
-	if a.fd, err = p.kernel.watch(a.group.kind, socket); err != nil {
+	if a.fd, err = p.kernel.watch(socket); err != nil {
 		return false
 	}
 	p.sockets[a.fd] = a
 	return true
 }
 
-func (p *Poller) forget(a *adopted, fd int) {
+func (p *Poller) forget(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.kernel.forget(a.group.kind, fd)
+	p.kernel.forget(fd)
 	delete(p.sockets, fd)
 	p.endIfDone()
 }
@@ -118,16 +112,16 @@ func (p *Poller) endIfDone() {
 }
 
 // Plan asks for a round after some time, in place of the last that it asked for, or for none if that is 0. If rest is above 0,
-// and clients are not resting already, they are not read until that has passed. It returns how soon a round is certain, or 0.
+// and the poller is not resting already, nothing is read until that has passed. It returns how soon a round is certain, or 0.
 func (p *Poller) Plan(alarm, rest time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.done() {
 		return 0
 	}
-	now, clients := time.Since(p.began), &p.groups[Client]
-	if rest > 0 && clients.restsUntil == 0 {
-		clients.restsUntil = now + rest
+	now := time.Since(p.began)
+	if rest > 0 && p.restsUntil == 0 {
+		p.restsUntil = now + rest
 	}
 	if p.alarmAt = 0; alarm > 0 {
 		p.alarmAt = now + alarm
@@ -138,8 +132,33 @@ func (p *Poller) Plan(alarm, rest time.Duration) time.Duration {
 	return max(p.due()-now, 1)
 }
 
-// due returns when the owner wants the next round, or 0.
-func (p *Poller) due() time.Duration { return sooner(p.alarmAt, p.groups[Client].restsUntil) }
+// due returns when the next round must begin, or 0.
+func (p *Poller) due() time.Duration {
+	if p.alarmAt == 0 || p.restsUntil == 0 {
+		return p.alarmAt + p.restsUntil
+	}
+	return min(p.alarmAt, p.restsUntil)
+}
+
+// arm tells the kernel what should begin the next round. One that is under way does so as it ends.
+func (p *Poller) arm() {
+	if p.awake {
+		return
+	}
+	if listen := p.restsUntil == 0; listen != p.listening {
+		p.listening = listen
+		p.kernel.listen(listen)
+	}
+	switch at, now := p.due(), time.Since(p.began); {
+	case at == 0 && p.timerAt != 0:
+		p.kernel.setTimer(0)
+		p.timerAt = 0
+	// Setting a timer is dear on a virtual machine, so one that is nearly right is left alone.
+	case at != 0 && (p.timerAt <= now || p.timerAt < at || p.timerAt > at+timerSlack):
+		p.kernel.setTimer(max(at-now, 1))
+		p.timerAt = at
+	}
+}
 
 // Host calls f, and then runs the tasks that were woken meanwhile.
 func (p *Poller) Host(f func()) {
@@ -153,11 +172,11 @@ func (p *Poller) Host(f func()) {
 		p.mu.Unlock()
 		return
 	}
-	p.guests, p.idle = p.idle, nil
+	p.guests, p.spare = p.spare, nil
 	p.mu.Unlock()
-	share(guests)
+	share(guests, func(f func()) { go f() })
 	p.mu.Lock()
-	p.idle = guests[:0]
+	p.spare = guests[:0]
 	p.mu.Unlock()
 }
 
@@ -174,72 +193,55 @@ func (p *Poller) lodge(t *Task) bool {
 	return p.hosts > 0
 }
 
-// roundsInARow is how many may follow each other before other goroutines get a turn.
-const roundsInARow = 4
-
 func (p *Poller) run() {
 	defer p.kernel.close()
-	var r round
-	play := func() { p.play(&r) }
-	p.kernel.each(func() (done bool) {
-		for n := 1; p.kernel.ready(); n++ {
-			if p.Host(play); r.last {
-				return true
-			}
-			if n%roundsInARow == 0 {
+	last := false
+	round := func() { last = p.round() }
+	p.kernel.each(func() bool {
+		for n := 1; !last && p.kernel.ready(); n++ {
+			if p.Host(round); n%roundsInARow == 0 {
 				runtime.Gosched()
 			}
 		}
-		return false
+		return last
 	})
 }
 
-// round is what one remembers for the next.
-type round struct {
-	events []event
-	tasks  []*Task
-	pace   pace
-	last   bool
-}
-
-func (p *Poller) play(r *round) {
+func (p *Poller) round() (last bool) {
 	p.mu.Lock()
 	now := time.Since(p.began)
 	if p.awake = true; p.alarmAt <= now {
 		p.alarmAt = 0
 	}
-	clientsDue := p.groups[Client].restsUntil <= now
-	if clientsDue {
-		p.groups[Client].restsUntil = 0
+	rested := p.restsUntil <= now
+	if rested {
+		p.restsUntil = 0
 	}
 	p.mu.Unlock()
 
-	p.before()
-	heard := p.collect(Peer, r)
-	host(r.tasks)
-	if clientsDue {
-		p.collect(Client, r)
-		share(r.tasks)
+	for pass := 0; rested && pass < mostPasses && p.collect(); pass++ {
+		p.before()
+		var helpers sync.WaitGroup
+		share(p.ready, helpers.Go)
+		helpers.Wait()
 	}
 	p.after()
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.groups[Peer].restsUntil = r.pace.restUntil(now, heard, p.due())
-	if r.last = p.done(); !r.last { // The last leaves it awake, so that nobody uses the kernel's descriptors again.
-		p.awake = false
-		p.arm()
-	}
+	p.awake = p.done() // for good, so that nobody uses the kernel's descriptors again
+	p.arm()
+	return p.awake
 }
 
-// collect claims the readers of one kind that have news, and wakes the writers that have room. It returns how many sockets had either.
-func (p *Poller) collect(kind Kind, r *round) int {
-	r.events, r.tasks = p.kernel.poll(kind, r.events[:0]), r.tasks[:0]
+// collect wakes the writers that have room, and claims the readers that have news. It reports whether there are any of those.
+func (p *Poller) collect() bool {
+	p.events, p.ready = p.kernel.poll(p.events[:0]), p.ready[:0]
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, e := range r.events {
-		a := p.sockets[e.fd]
-		if a == nil || a.group.kind != kind {
+	for _, e := range p.events {
+		a := p.sockets[e.fd] // If that number has just been reused, the news is false, and costs only a read.
+		if a == nil {
 			continue
 		}
 		if e.hungUp {
@@ -249,45 +251,8 @@ func (p *Poller) collect(kind Kind, r *round) int {
 			a.wakeWriter()
 		}
 		if (e.readable || e.hungUp) && a.reader.claim() {
-			r.tasks = append(r.tasks, a.reader)
+			p.ready = append(p.ready, a.reader)
 		}
 	}
-	return len(r.events)
-}
-
-// arm tells the kernel what should begin the next round. One that is under way does so as it ends.
-func (p *Poller) arm() {
-	if p.awake {
-		return
-	}
-	at := p.alarmAt
-	for i := range p.groups {
-		g := &p.groups[i]
-		if listen := g.restsUntil == 0; listen != g.listening {
-			g.listening = listen
-			p.kernel.listen(g.kind, listen)
-		}
-		at = sooner(at, g.restsUntil)
-	}
-	switch now := time.Since(p.began); {
-	case at == 0 && p.timerAt == 0:
-	case at == 0:
-		p.kernel.setTimer(0)
-		p.timerAt = 0
-	// Setting a timer is dear on a virtual machine, so one that is nearly right is left alone.
-	case p.timerAt <= now || p.timerAt < at || p.timerAt > at+timerSlack:
-		p.kernel.setTimer(max(at-now, 1))
-		p.timerAt = at
-	}
-}
-
-// timerSlack is how late a round may be.
-const timerSlack = 100 * time.Microsecond
-
-// sooner takes 0 for never.
-func sooner(a, b time.Duration) time.Duration {
-	if a == 0 || b != 0 && b < a {
-		return b
-	}
-	return a
+	return len(p.ready) > 0
 }

@@ -4,7 +4,7 @@
 // runtime's monitor thread, which then polls every 20 µs. It costs more than the call itself, and for nothing,
 // since these sockets never block: a goroutine that must wait does so in the runtime's poller, as usual.
 //
-// A replica goes further, and gives its busiest sockets to a Poller of its own.
+// A replica goes further, and gives its Go clients' sockets to a Poller of its own.
 package socket
 
 import (
@@ -93,19 +93,6 @@ func (c *Conn) Close() error {
 		return a.close()
 	}
 	return c.Conn.Close()
-}
-
-// DiscardOnClose has Close reset the connection, and drop what the kernel has yet to send.
-func (c *Conn) DiscardOnClose() {
-	c.changing.Lock()
-	defer c.changing.Unlock()
-	if a := c.adopted.Load(); a != nil {
-		a.control(func(fd int) error {
-			return syscall.SetsockoptLinger(fd, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
-		})
-	} else if tcp, ok := c.Conn.(*net.TCPConn); ok {
-		tcp.SetLinger(0)
-	}
 }
 
 // SetDeadline is part of net.Conn.

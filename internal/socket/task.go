@@ -10,8 +10,8 @@ import (
 const (
 	// guestTime is how long a goroutine runs tasks as its guests, before the rest get goroutines of their own.
 	guestTime = 500 * time.Microsecond
-	// mostGuests is about as many as take that long. Beyond it, more goroutines share them.
-	mostGuests = 48
+	// Beyond mostGuests more goroutines share them, or the last would wait too long.
+	mostGuests = 12
 )
 
 // A Task is ordinary blocking code, such as a connection's reader, that needs no thread woken for it.
@@ -134,12 +134,13 @@ func host(tasks []*Task) {
 	clear(tasks)
 }
 
-// share is host, with as many more goroutines as the tasks can keep busy.
-func share(tasks []*Task) {
+// share is host, with as many more goroutines as the tasks need.
+func share(tasks []*Task, start func(func())) {
 	hosts := (len(tasks) + mostGuests - 1) / mostGuests
 	for ; hosts > 1; hosts-- {
 		keep := len(tasks) - len(tasks)/hosts
-		go host(slices.Clone(tasks[keep:]))
+		others := slices.Clone(tasks[keep:])
+		start(func() { host(others) })
 		clear(tasks[keep:])
 		tasks = tasks[:keep]
 	}

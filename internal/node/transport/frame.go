@@ -81,7 +81,7 @@ func (r *patientReader) Read(p []byte) (int, error) {
 }
 
 func (r *patientReader) lull() {
-	if r.delivered && r.onLull != nil && !r.conn.socket.Reader().IsGuest() {
+	if r.delivered && r.onLull != nil {
 		r.onLull()
 	}
 	r.delivered = false

@@ -3,8 +3,6 @@ package transport
 import (
 	"net"
 	"testing"
-
-	"example.com/rulebook/internal/socket"
 )
 
 // caller is a socket that knows only where it comes from, and whether it was closed.
@@ -17,9 +15,7 @@ type caller struct {
 func (c *caller) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.from} }
 func (c *caller) Close() error         { c.closed = true; return nil }
 
-func (c *caller) conn() *conn {
-	return &conn{socket: socket.Wrap(c), release: func() bool { return true }}
-}
+func (c *caller) conn() *conn { return &conn{socket: c, release: func() bool { return true }} }
 
 func TestStrangersOfManyAddressesEvictNoPeer(t *testing.T) {
 	for name, story := range map[string]struct {
