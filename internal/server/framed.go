@@ -39,10 +39,11 @@ func (s *Server) serveFramed(c *conn) {
 		st, in := s.newStream(ctx, c, writer), framed.NewReader(c.plain, api.MaxMessageBytes)
 		in.Hold = c.account.Hold
 		st.reading = s.poller.Adopt(c.toll.Conn)
-		go func() {
+		c.polled = st.reading != nil
+		st.reading.Go(func() {
 			defer hungUp()
-			st.reading.Run(func() { in.Each(st.takeEncoded) })
-		}()
+			in.Each(st.takeEncoded)
+		})
 		refusal = api.RefusalOf(st.answer(func(m *api.Answers) error { return out.Send(m) }))
 	}
 	if refusal != nil {

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"errors"
+	"math"
 	"time"
 )
 
@@ -33,7 +34,7 @@ type timerOnly struct {
 	rang  bool
 }
 
-func newTimerOnly() *timerOnly { return &timerOnly{timer: time.NewTimer(0)} }
+func newTimerOnly() *timerOnly { return &timerOnly{timer: time.NewTimer(math.MaxInt64)} }
 
 func (*timerOnly) watch(uintptr) (int, error) { return 0, errors.ErrUnsupported }
 func (*timerOnly) forget(int)                 {}

@@ -3,6 +3,7 @@ package socket
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,9 +25,10 @@ const (
 //
 // Where the system has no epoll it adopts nothing, and readers stay on their own goroutines.
 type Poller struct {
-	before, after func()
-	began         time.Time
-	kernel        kernel
+	owner    Owner
+	heldUpAt atomic.Pointer[time.Time] // the end of the last long round
+	began    time.Time
+	kernel   kernel
 
 	mu      sync.Mutex
 	sockets map[int]*adopted // by descriptor
@@ -45,11 +47,18 @@ type Poller struct {
 	ready  []*Task
 }
 
-// NewPoller starts one. It calls before if a round has anything to read, and after at the end of each. They must not wait long.
-func NewPoller(before, after func()) *Poller { return newPoller(openKernel(), before, after) }
+// Owner is told of a poller's rounds. Nothing is read while it waits.
+type Owner struct {
+	Before    func() // if the round has anything to read
+	After     func()
+	LongRound time.Duration // see HeldUpSince
+}
 
-func newPoller(k kernel, before, after func()) *Poller {
-	p := &Poller{before: before, after: after, began: time.Now(), kernel: k, sockets: map[int]*adopted{}}
+// NewPoller starts one.
+func NewPoller(owner Owner) *Poller { return newPoller(openKernel(), owner) }
+
+func newPoller(k kernel, owner Owner) *Poller {
+	p := &Poller{owner: owner, began: time.Now(), kernel: k, sockets: map[int]*adopted{}}
 	p.arm()
 	go p.run()
 	return p
@@ -160,7 +169,13 @@ func (p *Poller) arm() {
 	}
 }
 
-// Host calls f, and then runs the tasks that were woken meanwhile.
+// HeldUpSince reports whether a long round has ended since then. What was sent during one may have lain unread for as long.
+func (p *Poller) HeldUpSince(then time.Time) bool {
+	at := p.heldUpAt.Load()
+	return at != nil && at.After(then)
+}
+
+// Host calls f, and then runs the tasks that were invited meanwhile.
 func (p *Poller) Host(f func()) {
 	p.mu.Lock()
 	p.hosts++
@@ -182,9 +197,6 @@ func (p *Poller) Host(f func()) {
 
 // lodge reports whether a host will run a task that has been claimed.
 func (p *Poller) lodge(t *Task) bool {
-	if p == nil {
-		return false
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.hosts > 0 {
@@ -199,7 +211,11 @@ func (p *Poller) run() {
 	round := func() { last = p.round() }
 	p.kernel.each(func() bool {
 		for n := 1; !last && p.kernel.ready(); n++ {
-			if p.Host(round); n%roundsInARow == 0 {
+			began := time.Now()
+			if p.Host(round); time.Since(began) >= p.owner.LongRound {
+				p.heldUpAt.Store(new(time.Now()))
+			}
+			if n%roundsInARow == 0 {
 				runtime.Gosched()
 			}
 		}
@@ -220,12 +236,12 @@ func (p *Poller) round() (last bool) {
 	p.mu.Unlock()
 
 	for pass := 0; rested && pass < mostPasses && p.collect(); pass++ {
-		p.before()
+		p.owner.Before()
 		var helpers sync.WaitGroup
 		share(p.ready, helpers.Go)
 		helpers.Wait()
 	}
-	p.after()
+	p.owner.After()
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

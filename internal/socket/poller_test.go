@@ -10,14 +10,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
+
+func owner(after func()) Owner { return Owner{Before: func() {}, After: after, LongRound: time.Hour} }
 
 func startPoller(t *testing.T, after func()) *Poller {
 	if runtime.GOOS != "linux" {
 		t.Skip("nothing is adopted here")
 	}
-	p := NewPoller(func() {}, after)
+	p := NewPoller(owner(after))
 	t.Cleanup(p.Close)
 	return p
 }
@@ -41,7 +44,7 @@ func echo(t *testing.T, p *Poller) (far *Conn, reader *Task) {
 	near, far, reader := adopt(t, p)
 	spool := &Spool{Offerer: near}
 	spool.Gather()
-	go reader.Run(func() {
+	reader.Go(func() {
 		defer near.CloseWrite()
 		io.Copy(spool.Writer(spool, 32<<10, reader), spool)
 	})
@@ -143,7 +146,7 @@ func TestAnAdoptedConnectionFailsAsInPackageNet(t *testing.T) {
 		p := startPoller(t, func() {})
 		near, _, reader := adopt(t, p)
 		failures := make(chan error, 3)
-		go reader.Run(func() {
+		reader.Go(func() {
 			for range 2 {
 				_, err := near.Read(make([]byte, 1))
 				failures <- err
@@ -178,7 +181,7 @@ func TestAClosedPollerServesWhatItHasAndAdoptsNoMore(t *testing.T) {
 
 func TestWithoutEpollThereIsStillAnAlarm(t *testing.T) {
 	rounds := make(chan struct{}, 1)
-	p := newPoller(newTimerOnly(), func() {}, func() { signal(rounds) })
+	p := newPoller(newTimerOnly(), owner(func() { signal(rounds) }))
 	defer p.Close()
 	far, _ := echo(t, p)
 	for range 3 {
@@ -188,8 +191,27 @@ func TestWithoutEpollThereIsStillAnAlarm(t *testing.T) {
 	}
 }
 
+func TestALongRoundIsRemembered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Second) // for its last round
+		takes := make(chan time.Duration, 1)
+		p := newPoller(newTimerOnly(), owner(func() { time.Sleep(<-takes) }))
+		defer p.Close()
+		defer close(takes)
+		for _, round := range []time.Duration{time.Minute, time.Hour, time.Minute} {
+			began := time.Now()
+			takes <- round
+			p.Plan(1, 0)
+			time.Sleep(2 * time.Hour)
+			if got := p.HeldUpSince(began); got != (round == time.Hour) {
+				t.Errorf("after a round of %v, HeldUpSince is %v", round, got)
+			}
+		}
+	})
+}
+
 func TestAGuestThatLeavesFreesItsHost(t *testing.T) {
-	p := newPoller(newTimerOnly(), func() {}, func() {})
+	p := newPoller(newTimerOnly(), owner(func() {}))
 	defer p.Close()
 	task, free, ended := p.NewTask(), make(chan struct{}), make(chan struct{})
 	go func() {
@@ -201,13 +223,13 @@ func TestAGuestThatLeavesFreesItsHost(t *testing.T) {
 		})
 	}()
 	await(task)
-	p.Host(task.Wake)
+	p.Host(task.Invite)
 	close(free)
 	<-ended
 }
 
 func TestATaskMissesNoWake(t *testing.T) {
-	p := newPoller(newTimerOnly(), func() {}, func() {})
+	p := newPoller(newTimerOnly(), owner(func() {}))
 	defer p.Close()
 	const wakers, each = 4, 2000
 	var sent atomic.Int64
@@ -216,7 +238,7 @@ func TestATaskMissesNoWake(t *testing.T) {
 		go func() {
 			for range each {
 				if sent.Add(1); i%2 == 0 {
-					p.Host(task.Wake)
+					p.Host(task.Invite)
 				} else {
 					task.Wake()
 				}

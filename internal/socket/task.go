@@ -25,7 +25,6 @@ type Task struct {
 	yield  func(pause) bool
 	guest  bool
 	spent  int // by its reads, since it last waited
-	ended  chan struct{}
 
 	wake chan struct{} // if it is a plain goroutine
 }
@@ -45,7 +44,7 @@ const waits, leaves pause = false, true
 // NewTask returns a plain one, which keeps to the goroutine that runs it.
 func NewTask() *Task { return &Task{wake: make(chan struct{}, 1)} }
 
-// NewTask returns one that is a guest of whoever wakes it within Host. A nil Poller's is a plain one.
+// NewTask returns one that can be invited. A nil Poller's is a plain one.
 func (p *Poller) NewTask() *Task {
 	if p == nil {
 		return NewTask()
@@ -53,16 +52,25 @@ func (p *Poller) NewTask() *Task {
 	return &Task{poller: p}
 }
 
-// Run makes f the task, and returns when that has. Call it once. A nil Task just calls f.
-func (t *Task) Run(f func()) {
+// Go makes f the task, and starts it. Call it, or Run, once. A nil Task gives f a goroutine.
+func (t *Task) Go(f func()) {
 	if t == nil || t.wake != nil {
+		go f()
+		return
+	}
+	t.resume, _ = iter.Pull(func(yield func(pause) bool) { t.yield = yield; f() })
+	go t.runAlone()
+}
+
+// Run is Go, but returns only when f has.
+func (t *Task) Run(f func()) {
+	if t.wake != nil {
 		f()
 		return
 	}
-	t.ended = make(chan struct{})
-	t.resume, _ = iter.Pull(func(yield func(pause) bool) { t.yield = yield; f() })
-	t.runAlone()
-	<-t.ended
+	ended := make(chan struct{})
+	t.Go(func() { f(); close(ended) })
+	<-ended
 }
 
 // Wait returns once Wake has been called since it last returned. Only the task calls it.
@@ -78,6 +86,15 @@ func (t *Task) Wait() {
 func (t *Task) Wake() {
 	if t.wake != nil {
 		signal(t.wake)
+	} else if t.claim() {
+		go t.runAlone()
+	}
+}
+
+// Invite is Wake, but if a call of its poller's Host is under way, that runs the task as it ends.
+func (t *Task) Invite() {
+	if t.poller == nil {
+		t.Wake()
 	} else if t.claim() && !t.poller.lodge(t) {
 		go t.runAlone()
 	}
@@ -110,7 +127,6 @@ func (t *Task) step(guest bool) (more bool) {
 	t.guest, t.spent = guest, 0
 	switch why, alive := t.resume(); {
 	case !alive:
-		close(t.ended)
 		return false
 	case why == leaves:
 		return true
