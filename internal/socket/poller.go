@@ -120,7 +120,7 @@ func (p *Poller) endIfDone() {
 	}
 }
 
-// Plan asks for a round after some time, in place of the last that it asked for, or for none if that is 0. If rest is above 0,
+// Plan asks for a round within some time, unless that is 0. Only the earliest request is kept. If rest is above 0,
 // and the poller is not resting already, nothing is read until that has passed. It returns how soon a round is certain, or 0.
 func (p *Poller) Plan(alarm, rest time.Duration) time.Duration {
 	p.mu.Lock()
@@ -132,7 +132,7 @@ func (p *Poller) Plan(alarm, rest time.Duration) time.Duration {
 	if rest > 0 && p.restsUntil == 0 {
 		p.restsUntil = now + rest
 	}
-	if p.alarmAt = 0; alarm > 0 {
+	if alarm > 0 && (p.alarmAt == 0 || now+alarm < p.alarmAt) {
 		p.alarmAt = now + alarm
 	}
 	if p.arm(); p.due() == 0 {
