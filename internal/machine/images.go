@@ -185,3 +185,6 @@ func (s *Snapshot) Parts() iter.Seq2[table.Part, error] { return s.records.Parts
 func (m *Machine) Origin() [32]byte {
 	return sha256.Sum256(binary.LittleEndian.AppendUint64([]byte("origin"), m.seed))
 }
+
+// Follow has the settler go on under another catalog with the same registry and level, with the instances that it has.
+func (s *Settler) Follow(c *lifecycle.Catalog) { s.worker.catalog = c }

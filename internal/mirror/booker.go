@@ -1,0 +1,159 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// A booker writes the history, the movements and their sums, and the position.
+type booker struct {
+	*service
+	session  *pgx.Conn
+	at       position
+	versions int    // that it has given views
+	lostTo   uint64 // the highest index in history_lost
+}
+
+// Every movement passes through fresh. One that is undone has the opposite amount, and counts -1.
+const bookerSQL = `SET work_mem = '64MB'; SET temp_buffers = '64MB';
+	CREATE TEMPORARY TABLE fresh (LIKE movements, counts integer NOT NULL DEFAULT 1) ON COMMIT DELETE ROWS`
+
+const (
+	eventColumns    = `time, index, part, version, key, cause`
+	historyColumns  = eventColumns + `, caller, outcome, reason, args, reply, moved, after`
+	movementColumns = eventColumns + `, total, moved, after, args`
+)
+
+const bookSQL = `
+	INSERT INTO movements (` + movementColumns + `) SELECT ` + movementColumns + ` FROM fresh WHERE counts > 0;
+	WITH sums AS (SELECT date_trunc('minute', time) AS minute, total, cause, sum(moved) AS moved, sum(counts) AS movements FROM fresh GROUP BY 1, 2, 3),
+	flowed AS (INSERT INTO flows SELECT * FROM sums ON CONFLICT (minute, total, cause)
+		DO UPDATE SET moved = flows.moved + excluded.moved, movements = flows.movements + excluded.movements)
+	INSERT INTO totals SELECT total, sum(moved) FROM sums GROUP BY 1 ON CONFLICT (total) DO UPDATE SET amount = totals.amount + excluded.amount`
+
+var errOvertaken = errors.New("someone else has moved the mirror's position")
+
+// run writes whatever batches wait in one transaction, and then passes their filings on.
+func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- *filing) error {
+	if _, err := b.session.Exec(ctx, bookerSQL); err != nil {
+		return err
+	}
+	if err := b.findLost(ctx, b.session); err != nil {
+		return err
+	}
+	for first := range batches {
+		group := []*batch{first}
+		for len(batches) > 0 && len(group) < waitingBatches && group[len(group)-1].census == nil {
+			group = append(group, <-batches)
+		}
+		if moving := slices.DeleteFunc(slices.Clone(group), func(b *batch) bool { return b.to == nil }); len(moving) > 0 {
+			if err := b.commit(ctx, moving); err != nil {
+				return err
+			}
+		}
+		for _, done := range group {
+			if b.Metrics.noteBooked(b.at, done.current); done.filing != nil {
+				filings <- done.filing // The slots leave room for it.
+			}
+		}
+	}
+	return nil
+}
+
+func (b *booker) commit(ctx context.Context, group []*batch) error {
+	last := group[len(group)-1]
+	var found *Break
+	err := pgx.BeginFunc(ctx, b.session, func(tx pgx.Tx) (err error) {
+		if err := b.move(ctx, tx, last); err != nil {
+			return err
+		}
+		if err := b.writeRows(ctx, tx, group); err != nil {
+			return err
+		}
+		if last.census != nil {
+			if found, err = b.reconcile(ctx, tx, last); err != nil {
+				return err
+			}
+		}
+		if len(last.catalog.Versions) != b.versions {
+			b.versions, err = len(last.catalog.Versions), syncVersions(ctx, tx, last.catalog)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if b.at = *last.to; found != nil {
+		b.Log.Error("the mirror's history has a break: " + found.String())
+		b.Metrics.breaks.Inc()
+	}
+	return nil
+}
+
+// move moves the position from where this booker left it, or fails.
+func (b *booker) move(ctx context.Context, tx pgx.Tx, last *batch) error {
+	from, to := b.at, last.to
+	moved, err := tx.Exec(ctx, `UPDATE mirror SET origin = $1, cluster = $2, history = $3, era = $4, index = $5, time = $6, hash = $7, version = $8, complete_before = $9,
+		history_from = least(history_from, $6), movements_from = least(movements_from, $6)
+		WHERE origin IS NULL AND $10 = '' OR history = $10 AND index = $11 AND hash = $12`,
+		to.origin, to.cluster, to.history, to.era, to.index, to.time, to.hash[:], last.catalog.Active().Number, last.completeBefore, from.history, from.index, from.hash[:])
+	if err == nil && moved.RowsAffected() != 1 {
+		return errOvertaken
+	}
+	if err == nil && from.origin != "" && !from.is(to.line) {
+		_, err = tx.Exec(ctx, `INSERT INTO mirror_left VALUES ($1, $2) ON CONFLICT DO NOTHING`, from.cluster, from.history)
+	}
+	return err
+}
+
+func (b *booker) writeRows(ctx context.Context, tx pgx.Tx, group []*batch) error {
+	var history, movements [][]byte
+	var hours []time.Time
+	for _, batch := range group {
+		for _, r := range batch.rows {
+			if r.done != nil {
+				<-r.done
+			}
+			if r.err != nil {
+				return r.err
+			}
+			if history, hours = append(history, r.history), append(hours, r.hours...); len(r.movements) > 0 {
+				movements = append(movements, r.movements)
+			}
+		}
+	}
+	if len(hours) == 0 {
+		return nil
+	}
+	if err := makePartitions(ctx, tx, hours); err != nil {
+		return err
+	}
+	if err := copyIn(ctx, tx, "history ("+historyColumns+")", history...); err != nil {
+		return err
+	}
+	if b.at.index < b.lostTo {
+		if _, err := tx.Exec(ctx, unloseSQL, b.at.index, group[len(group)-1].to.index); err != nil {
+			return err
+		}
+	}
+	if len(movements) == 0 {
+		return nil
+	}
+	if err := copyIn(ctx, tx, "fresh ("+movementColumns+")", movements...); err != nil {
+		return err
+	}
+	_, err := tx.Exec(ctx, bookSQL)
+	return err
+}
+
+// A new archive may begin before the histories part. Then the rows that were set aside come again, and were not lost after all.
+const unloseSQL = `DELETE FROM history_lost l WHERE index > $1 AND index <= $2 AND EXISTS (SELECT FROM history h
+	WHERE (h.key, h.time, h.index, h.part, h.cause, h.outcome) = (l.key, l.time, l.index, l.part, l.cause, l.outcome) AND h.after::text = l.after::text)`
+
+func (b *booker) findLost(ctx context.Context, q querier) error {
+	return q.QueryRow(ctx, `SELECT coalesce(max(index), 0) FROM history_lost`).Scan(&b.lostTo)
+}

@@ -1,0 +1,91 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"example.com/rulebook/internal/words"
+)
+
+// A Break is a place where the log did not lead on from the mirror's position.
+type Break struct {
+	Cause        string    `json:"cause"`
+	LeftIndex    uint64    `json:"left_index"`
+	LeftTime     time.Time `json:"left_time"`
+	ResumedIndex uint64    `json:"resumed_index"`
+	ResumedTime  time.Time `json:"resumed_time"`
+	Lost         uint64    `json:"lost"`      // rows of history that were set aside
+	Corrected    uint64    `json:"corrected"` // amounts that no command accounts for
+}
+
+// String says what was lost.
+func (b Break) String() string {
+	text := fmt.Sprintf("the archive lacks the commands after index %s through %s, from %s to %s", words.Count(b.LeftIndex), words.Count(b.ResumedIndex),
+		b.LeftTime.Format(time.RFC3339), b.ResumedTime.Format(time.RFC3339))
+	if b.Cause == causeRestore {
+		text = fmt.Sprintf("a restore or an override took the ledger from index %s to %s of another history, at %s, and history_lost has %s that it undid",
+			words.Count(b.LeftIndex), words.Count(b.ResumedIndex), b.ResumedTime.Format(time.RFC3339), words.Counted(b.Lost, "row"))
+	}
+	return fmt.Sprintf("%s. The cause %s books the difference in %s", text, b.Cause, words.Counted(b.Corrected, "amount"))
+}
+
+const (
+	censusSQL = `TRUNCATE fresh; CREATE TEMPORARY TABLE census (key text COLLATE "C", total text, amount numeric) ON COMMIT DROP`
+	nextBreak = `(SELECT coalesce(max(number), 0) + 1 FROM breaks)`
+
+	setAsideSQL = `WITH undone AS (DELETE FROM movements WHERE index > $1 RETURNING *),
+		unbooked AS (INSERT INTO fresh (` + eventColumns + `, total, moved, after, counts) SELECT ` + eventColumns + `, total, -moved, after, -1 FROM undone),
+		lost AS (DELETE FROM history WHERE index > $1 RETURNING ` + historyColumns + `)
+		INSERT INTO history_lost SELECT ` + nextBreak + `, * FROM lost`
+
+	// Its rows come after any other of their index.
+	correctSQL = `INSERT INTO fresh (` + eventColumns + `, total, moved, after)
+		SELECT $1::timestamptz, $2::bigint, 2147483647, $3::integer, key, $4::text, total, sum(now - was), sum(now) FROM (
+			SELECT key, total, amount AS now, 0 AS was FROM census WHERE total IS NOT NULL
+			UNION ALL SELECT key, total, 0, amount FROM carried
+			UNION ALL SELECT key, total, 0, moved FROM movements
+		) AS amounts GROUP BY key, total HAVING sum(now - was) <> 0 ORDER BY key`
+
+	settleSQL = bookSQL + `;
+		DELETE FROM flows WHERE movements = 0;
+		INSERT INTO history (` + eventColumns + `, outcome, moved, after)
+			SELECT ` + eventColumns + `, 'ok', json_object_agg(total, moved), json_object_agg(total, after)
+			FROM fresh WHERE counts > 0 AND cause <> '` + causeOpening + `' GROUP BY ` + eventColumns + `;
+		ANALYZE census;
+		DELETE FROM entries e WHERE NOT EXISTS (SELECT FROM census c WHERE c.key = e.key);
+		UPDATE mirror_entries SET index = NULL, time = NULL`
+)
+
+// reconcile makes the sums those of a census, and leaves the entries to be loaded afresh. It returns the break, if there is one.
+func (b *booker) reconcile(ctx context.Context, tx pgx.Tx, last *batch) (*Break, error) {
+	c, to := last.census, last.to
+	found := &Break{Cause: c.cause, LeftIndex: b.at.index, LeftTime: b.at.time.UTC(), ResumedIndex: to.index, ResumedTime: to.time}
+	err := makePartitions(ctx, tx, []time.Time{to.time})
+	run := func(sql string, args ...any) (rows uint64) { // does nothing after an error
+		if err == nil {
+			done, failure := tx.Exec(ctx, sql, args...)
+			rows, err = uint64(done.RowsAffected()), failure
+		}
+		return rows
+	}
+	if run(censusSQL); err == nil {
+		err = copyIn(ctx, tx, "census", c.text...)
+	}
+	if to.index < b.at.index {
+		found.Lost = run(setAsideSQL, to.index)
+	}
+	found.Corrected = run(correctSQL, to.time, to.index, last.catalog.Active().Number, c.cause)
+	run(settleSQL)
+	if c.cause == causeOpening || !c.breaks && found.Corrected == 0 {
+		return nil, err
+	}
+	run(`INSERT INTO breaks (number, cause, left_index, left_time, resumed_index, resumed_time, corrected) VALUES (`+nextBreak+`, $1, $2, $3, $4, $5, $6)`,
+		found.Cause, found.LeftIndex, found.LeftTime, found.ResumedIndex, found.ResumedTime, found.Corrected)
+	if err == nil {
+		err = b.findLost(ctx, tx)
+	}
+	return found, err
+}

@@ -1,0 +1,153 @@
+// Package mirror keeps a PostgreSQL database current with an archive: the entries, a history for each key, and the rules' totals.
+//
+//	archive --> follower: replays --> workers: rows of text --> held until attested --> booker: history, totals, position
+//	                 \--> keys that have changed --> their latest values ------------------------> filers: entries
+//
+// Why it is right:
+//
+//  1. Nothing is written before a seal of the cluster's covers it (archive.Held).
+//  2. One transaction writes the rows of whole commands, adds them to the totals, and moves the position from the value that it
+//     expects. So each row is written once, and no reader sees half a transfer.
+//  3. Only the holder of a lock writes, and it first ends every session of the holder before it (database.go).
+//  4. After any trouble it begins afresh from the position in the database, and checks that position's hash against its replay (start.go).
+//  5. An entry's shares are a pure function of the entry and the catalog, and every change of either is booked. So a key's
+//     movements add up to its shares. Where the log does not lead on, a census books whatever differs (census.go).
+//  6. Entries are written apart, so that a rewrite of them all holds up no history. They are never ahead of the position, and
+//     writing one twice does no harm. Their own position says from where a replay must find the keys that have changed (changed.go).
+//
+// journal/mirror.md has the designs that were rejected.
+package mirror
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/rulebook/internal/archive"
+)
+
+// Config is what a mirror needs.
+type Config struct {
+	// Open opens the archive, afresh after any trouble.
+	Open     func(context.Context) (*archive.Archive, error)
+	Database *Address
+	// Since is the logged time from which an empty database gets its history, if the archive reaches back to it.
+	Since time.Time
+	// Keep is how long history is kept, and KeepMovements the rows that move a total.
+	Keep, KeepMovements time.Duration
+	// Connections is how many write the entries.
+	Connections int
+	Log         *slog.Logger
+	Metrics     *Metrics
+	// Ready is called once, when the database has all that the archive had at the start.
+	Ready func(index uint64)
+}
+
+const leastPause, mostPause = 500 * time.Millisecond, 15 * time.Second
+
+// A service is a mirror, with what it remembers from one attempt to the next.
+type service struct {
+	Config
+	programs programs
+	reached  bool // both the archive and the database, at some time
+	ready    bool
+	detours  detours
+	detoured bool // by the last attempt
+}
+
+// Run follows the archive until ctx ends, or it meets an error that trying again cannot cure.
+// So that a mistake shows at once, that includes an archive or a database which is out of reach at the start.
+func Run(ctx context.Context, c Config) error {
+	s := &service{Config: c}
+	defer s.programs.close()
+	for pause := leastPause; ; pause = min(2*pause, mostPause) {
+		began := time.Now()
+		err := s.attempt(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case !s.reached || isLasting(err):
+			return explain(err)
+		case s.detoured || time.Since(began) > time.Minute:
+			pause, s.detoured = leastPause, false
+		}
+		s.Metrics.setbacks.Inc()
+		s.Log.Warn("the mirror is held up, and will go on from the database's position", "error", err, "in", pause)
+		sleep(ctx, pause)
+	}
+}
+
+// attempt follows the archive until there is an error.
+func (s *service) attempt(ctx context.Context) (err error) {
+	a, err := s.Open(ctx)
+	if err != nil {
+		return err
+	}
+	db, err := s.Database.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.close()
+	s.reached = true
+	if err := db.takeOver(ctx, s.Log, s.Metrics); err != nil {
+		return err
+	}
+	ctx, end := context.WithCancelCause(ctx)
+	var holding errgroup.Group
+	holding.Go(func() error { end(db.hold(ctx)); return nil })
+	defer holding.Wait()
+	defer end(nil)
+	if err = s.follow(ctx, a, db); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// follow runs the stages. If the archive fails, those that write first finish what has been attested.
+func (s *service) follow(ctx context.Context, a *archive.Archive, db *database) error {
+	sessions, err := db.sessions(ctx, 2+s.Connections)
+	if err != nil {
+		return err
+	}
+	from, err := readPosition(ctx, sessions[0])
+	if err != nil {
+		return err
+	}
+	start, err := s.findStart(ctx, a, sessions[0], from)
+	if err != nil {
+		return err
+	}
+	defer start.state.Close()
+	s.Log.Info("following the archive", "database", s.Database.String(), "mirrored", from.index, "snapshot", start.state.Index())
+
+	batches, filings, slots := make(chan *batch, waitingBatches), make(chan *filing, waitingFilings), make(chan struct{}, waitingFilings)
+	writers, writing := errgroup.WithContext(ctx)
+	tidying, stopTidying := context.WithCancel(writing)
+	writers.Go(func() error { return s.tidy(tidying, sessions[1]) })
+	writers.Go(func() error {
+		defer close(filings)
+		return (&booker{service: s, session: sessions[0], at: from}).run(writing, batches, filings)
+	})
+	writers.Go(func() error {
+		defer stopTidying()
+		return s.file(writing, sessions[2:], filings, slots, start.head.Index)
+	})
+	f := newFollower(s, start, batches, slots)
+	stopped := f.run(writing)
+	close(batches)
+	if err := writers.Wait(); err != nil {
+		return err
+	}
+	s.detoured = s.detours.note(start, stopped)
+	return stopped
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
