@@ -27,7 +27,7 @@ type mirrorCommand struct {
 	Since         *instant `placeholder:"TIME" help:"Give an empty database the history from about this time. The default is all that the archive has."`
 	Keep          span     `default:"7d" placeholder:"TIME" help:"How long the history is kept (default ${default})."`
 	KeepMovements span     `default:"90d" placeholder:"TIME" help:"How long the movements are kept, and so how far back totals can be asked for (default ${default})."`
-	Connections   int      `default:"4" help:"How many connections write the entries (default ${default}). It opens three more."`
+	Connections   int      `default:"4" help:"How many connections write the history, and how many the entries (default ${default}). It opens twice as many, and three more."`
 	Monitor       string   `placeholder:"HOST:PORT" help:"Serve /metrics here, without TLS."`
 	archiveCredentials
 }
@@ -59,7 +59,7 @@ Killing it is safe, and so is running two: the second stands by. After a restore
 	rulebook mirror --archive s3://ledger/prod --to postgres://mirror@reports/ledger --keep 30d --monitor :7190`
 }
 
-const mostMirrorConnections = 64
+const mostMirrorConnections = 32
 
 func (c *mirrorCommand) Run(ctx context.Context, out *output) error {
 	switch {

@@ -7,16 +7,22 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 )
 
-// A booker writes the history, the movements and their sums, and the position.
+// A booker writes the movements, their sums and the position in one transaction. One connection is too slow for the history as well,
+// so several lanes commit that just before. Whatever they have left beyond the position is deleted at the next start.
 type booker struct {
 	*service
 	session  *pgx.Conn
+	lanes    []*pgx.Conn
 	at       position
 	versions int    // that it has given views
 	lostTo   uint64 // the highest index in history_lost
 }
+
+// A lane takes at least so many chunks' rows, or all.
+const leastChunks = 2
 
 // Every movement passes through fresh. One that is undone has the opposite amount, and counts -1.
 const bookerSQL = `SET work_mem = '64MB'; SET temp_buffers = '64MB';
@@ -40,6 +46,9 @@ var errOvertaken = errors.New("someone else has moved the mirror's position")
 // run writes whatever batches wait in one transaction, and then passes their filings on.
 func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- *filing) error {
 	if _, err := b.session.Exec(ctx, bookerSQL); err != nil {
+		return err
+	}
+	if _, err := b.session.Exec(ctx, `DELETE FROM history WHERE index > $1`, b.at.index); err != nil {
 		return err
 	}
 	if err := b.findLost(ctx, b.session); err != nil {
@@ -66,13 +75,25 @@ func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- 
 
 func (b *booker) commit(ctx context.Context, group []*batch) error {
 	last := group[len(group)-1]
+	history, movements, hours, err := gather(group)
+	if err == nil {
+		err = makePartitions(ctx, b.session, hours)
+	}
+	if err != nil {
+		return err
+	}
 	var found *Break
-	err := pgx.BeginFunc(ctx, b.session, func(tx pgx.Tx) (err error) {
+	err = pgx.BeginFunc(ctx, b.session, func(tx pgx.Tx) (err error) {
 		if err := b.move(ctx, tx, last); err != nil {
 			return err
 		}
-		if err := b.writeRows(ctx, tx, group); err != nil {
+		if err := b.writeRows(ctx, tx, history, movements); err != nil {
 			return err
+		}
+		if b.at.index < b.lostTo {
+			if _, err := tx.Exec(ctx, unloseSQL, b.at.index, last.to.index); err != nil {
+				return err
+			}
 		}
 		if last.census != nil {
 			if found, err = b.reconcile(ctx, tx, last); err != nil {
@@ -110,44 +131,45 @@ func (b *booker) move(ctx context.Context, tx pgx.Tx, last *batch) error {
 	return err
 }
 
-func (b *booker) writeRows(ctx context.Context, tx pgx.Tx, group []*batch) error {
-	var history, movements [][]byte
-	var hours []time.Time
+// gather waits for the rows of some batches.
+func gather(group []*batch) (history, movements [][]byte, hours []time.Time, err error) {
 	for _, batch := range group {
 		for _, r := range batch.rows {
 			if r.done != nil {
 				<-r.done
 			}
 			if r.err != nil {
-				return r.err
+				return nil, nil, nil, r.err
 			}
-			if history, hours = append(history, r.history), append(hours, r.hours...); len(r.movements) > 0 {
+			if hours = append(hours, r.hours...); len(r.history) > 0 {
+				history = append(history, r.history)
+			}
+			if len(r.movements) > 0 {
 				movements = append(movements, r.movements)
 			}
 		}
-	}
-	if len(hours) == 0 {
-		return nil
-	}
-	if err := makePartitions(ctx, tx, hours); err != nil {
-		return err
-	}
-	if err := copyIn(ctx, tx, "history ("+historyColumns+")", history...); err != nil {
-		return err
-	}
-	if b.at.index < b.lostTo {
-		if _, err := tx.Exec(ctx, unloseSQL, b.at.index, group[len(group)-1].to.index); err != nil {
-			return err
+		if batch.census != nil {
+			hours = append(hours, batch.to.time)
 		}
 	}
-	if len(movements) == 0 {
-		return nil
+	return history, movements, hours, nil
+}
+
+// writeRows has the lanes commit the history, while it books the movements.
+func (b *booker) writeRows(ctx context.Context, tx pgx.Tx, history, movements [][]byte) error {
+	var all errgroup.Group
+	for i, share := range slices.Collect(slices.Chunk(history, max((len(history)+len(b.lanes)-1)/len(b.lanes), leastChunks))) {
+		all.Go(func() error { return copyIn(ctx, b.lanes[i], "history ("+historyColumns+")", share...) })
 	}
-	if err := copyIn(ctx, tx, "fresh ("+movementColumns+")", movements...); err != nil {
+	all.Go(func() (err error) {
+		if len(movements) > 0 {
+			if err = copyIn(ctx, tx.Conn(), "fresh ("+movementColumns+")", movements...); err == nil {
+				_, err = tx.Exec(ctx, bookSQL)
+			}
+		}
 		return err
-	}
-	_, err := tx.Exec(ctx, bookSQL)
-	return err
+	})
+	return all.Wait()
 }
 
 // A new archive may begin before the histories part. Then the rows that were set aside come again, and were not lost after all.

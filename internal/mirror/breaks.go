@@ -63,7 +63,7 @@ const (
 func (b *booker) reconcile(ctx context.Context, tx pgx.Tx, last *batch) (*Break, error) {
 	c, to := last.census, last.to
 	found := &Break{Cause: c.cause, LeftIndex: b.at.index, LeftTime: b.at.time.UTC(), ResumedIndex: to.index, ResumedTime: to.time}
-	err := makePartitions(ctx, tx, []time.Time{to.time})
+	var err error
 	run := func(sql string, args ...any) (rows uint64) { // does nothing after an error
 		if err == nil {
 			done, failure := tx.Exec(ctx, sql, args...)
@@ -72,7 +72,7 @@ func (b *booker) reconcile(ctx context.Context, tx pgx.Tx, last *batch) (*Break,
 		return rows
 	}
 	if run(censusSQL); err == nil {
-		err = copyIn(ctx, tx, "census", c.text...)
+		err = copyIn(ctx, tx.Conn(), "census", c.text...)
 	}
 	if to.index < b.at.index {
 		found.Lost = run(setAsideSQL, to.index)

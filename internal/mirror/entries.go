@@ -71,8 +71,7 @@ func (s *service) file(ctx context.Context, sessions []*pgx.Conn, filings <-chan
 	for i, session := range sessions {
 		filers[i] = &filer{session: session, reader: newReader(&s.programs)}
 		defer filers[i].close()
-		// A commit that a crash takes back takes the later marks with it.
-		_, err := session.Exec(ctx, `SET synchronous_commit = off; SET temp_buffers = '32MB';
+		_, err := session.Exec(ctx, `SET temp_buffers = '32MB';
 			CREATE TEMPORARY TABLE fresh_entries (key text COLLATE "C", version integer, counted boolean, totals jsonb, entry json) ON COMMIT DELETE ROWS`)
 		if err != nil {
 			return err
@@ -146,7 +145,7 @@ func (f *filer) print(e filed) (err error) {
 }
 
 func (f *filer) store(ctx context.Context, tx pgx.Tx, deletes bool) error {
-	if err := copyIn(ctx, tx, "fresh_entries", f.text); err != nil {
+	if err := copyIn(ctx, tx.Conn(), "fresh_entries", f.text); err != nil {
 		return err
 	}
 	sql := `INSERT INTO entries (key, version, counted, totals, entry) SELECT * FROM fresh_entries WHERE entry IS NOT NULL
@@ -158,7 +157,7 @@ func (f *filer) store(ctx context.Context, tx pgx.Tx, deletes bool) error {
 	return err
 }
 
-func copyIn(ctx context.Context, tx pgx.Tx, table string, texts ...[]byte) error {
-	_, err := tx.Conn().PgConn().CopyFrom(ctx, joined(texts), "COPY "+table+" FROM STDIN")
+func copyIn(ctx context.Context, session *pgx.Conn, table string, texts ...[]byte) error {
+	_, err := session.PgConn().CopyFrom(ctx, joined(texts), "COPY "+table+" FROM STDIN")
 	return err
 }

@@ -6,8 +6,8 @@
 // Why it is right:
 //
 //  1. Nothing is written before a seal of the cluster's covers it (archive.Held).
-//  2. One transaction writes the rows of whole commands, adds them to the totals, and moves the position from the value that it
-//     expects. So each row is written once, and no reader sees half a transfer.
+//  2. One transaction writes the movements of whole commands, adds them to the totals, and moves the position from the value that it
+//     expects. So each is booked once, and no sum has half a transfer. The history is whole up to that position (booker.go).
 //  3. Only the holder of a lock writes, and it first ends every session of the holder before it (database.go).
 //  4. After any trouble it begins afresh from the position in the database, and checks that position's hash against its replay (start.go).
 //  5. An entry's shares are a pure function of the entry and the catalog, and every change of either is booked. So a key's
@@ -37,7 +37,7 @@ type Config struct {
 	Since time.Time
 	// Keep is how long history is kept, and KeepMovements the rows that move a total.
 	Keep, KeepMovements time.Duration
-	// Connections is how many write the entries.
+	// Connections is how many write the history, and how many the entries.
 	Connections int
 	Log         *slog.Logger
 	Metrics     *Metrics
@@ -107,9 +107,15 @@ func (s *service) attempt(ctx context.Context) (err error) {
 
 // follow runs the stages. If the archive fails, those that write first finish what has been attested.
 func (s *service) follow(ctx context.Context, a *archive.Archive, db *database) error {
-	sessions, err := db.sessions(ctx, 2+s.Connections)
+	sessions, err := db.sessions(ctx, 2+2*s.Connections)
 	if err != nil {
 		return err
+	}
+	lanes, filers := sessions[2:2+s.Connections], sessions[2+s.Connections:]
+	for _, session := range sessions[2:] { // A crash that takes back one of their commits takes back every later position too.
+		if _, err := session.Exec(ctx, `SET synchronous_commit = off`); err != nil {
+			return err
+		}
 	}
 	from, err := readPosition(ctx, sessions[0])
 	if err != nil {
@@ -128,11 +134,11 @@ func (s *service) follow(ctx context.Context, a *archive.Archive, db *database) 
 	writers.Go(func() error { return s.tidy(tidying, sessions[1]) })
 	writers.Go(func() error {
 		defer close(filings)
-		return (&booker{service: s, session: sessions[0], at: from}).run(writing, batches, filings)
+		return (&booker{service: s, session: sessions[0], lanes: lanes, at: from}).run(writing, batches, filings)
 	})
 	writers.Go(func() error {
 		defer stopTidying()
-		return s.file(writing, sessions[2:], filings, slots, start.head.Index)
+		return s.file(writing, filers, filings, slots, start.head.Index)
 	})
 	f := newFollower(s, start, batches, slots)
 	stopped := f.run(writing)

@@ -133,7 +133,7 @@ type History struct {
 
 // historySQL needs only the newest partitions, for a key that is in use.
 const historySQL = `SELECT time, index, version, cause, coalesce(caller, ''), outcome, coalesce(reason, ''), args, reply, moved, after FROM history
-	WHERE key = $1 AND time <= $2 AND (cardinality($3::text[]) = 0 OR cause = ANY ($3)) ORDER BY time DESC, index DESC, part DESC LIMIT $4`
+	WHERE key = $1 AND time <= $2 AND index <= $5 AND (cardinality($3::text[]) = 0 OR cause = ANY ($3)) ORDER BY time DESC, index DESC, part DESC LIMIT $4`
 
 // History returns a key's last rows. If causes are given, it has only those.
 func (a *Address) History(ctx context.Context, q Question, causes []string, last int) (*History, error) {
@@ -142,7 +142,7 @@ func (a *Address) History(ctx context.Context, q Question, causes []string, last
 		if err := h.check(q, "history", h.historyFrom); err != nil {
 			return err
 		}
-		found, _ := tx.Query(ctx, historySQL, h.Key, q.until(), append([]string{}, causes...), last)
+		found, _ := tx.Query(ctx, historySQL, h.Key, q.until(), append([]string{}, causes...), last, h.Index)
 		if h.Rows, err = pgx.CollectRows(found, pgx.RowToStructByPos[Row]); err != nil {
 			return err
 		}

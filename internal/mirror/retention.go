@@ -24,18 +24,15 @@ var (
 func (s series) partition(at time.Time) string { return s.table + "_" + at.UTC().Format(s.layout) }
 
 // makePartitions makes sure of those for some times. Attaching one waits for no reader, unlike making it in its place.
-func makePartitions(ctx context.Context, tx pgx.Tx, times []time.Time) error {
-	if _, err := tx.Exec(ctx, `LOCK TABLE ONLY history, ONLY movements IN ROW EXCLUSIVE MODE`); err != nil { // so that none is dropped meanwhile
-		return err
-	}
+func makePartitions(ctx context.Context, session *pgx.Conn, times []time.Time) error {
 	slices.SortFunc(times, time.Time.Compare)
 	for _, at := range slices.Compact(times) {
 		for _, s := range [...]series{historySeries, movementSeries} {
 			name, from := s.partition(at), at.Truncate(s.span)
 			var there bool
-			err := tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass($1) AND inhparent = to_regclass($2))`, name, s.table).Scan(&there)
+			err := session.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass($1) AND inhparent = to_regclass($2))`, name, s.table).Scan(&there)
 			if err == nil && !there {
-				_, err = tx.Exec(ctx, fmt.Sprintf(`CREATE TABLE %s (LIKE %s); ALTER TABLE %[2]s ATTACH PARTITION %[1]s FOR VALUES FROM ('%[3]s') TO ('%s')`,
+				_, err = session.Exec(ctx, fmt.Sprintf(`CREATE TABLE %s (LIKE %s); ALTER TABLE %[2]s ATTACH PARTITION %[1]s FOR VALUES FROM ('%[3]s') TO ('%s')`,
 					name, s.table, from.Format(time.RFC3339), from.Add(s.span).Format(time.RFC3339)))
 			}
 			if err != nil {

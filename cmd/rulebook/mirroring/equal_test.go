@@ -68,7 +68,7 @@ var flaws = map[string]string{
 	"a row is there twice": `SELECT key FROM history GROUP BY key, index, part, cause, version HAVING count(*) > 1`,
 	"a key's movements do not add up to its shares": `SELECT key FROM (SELECT key, total, moved FROM movements UNION ALL TABLE carried
 		UNION ALL SELECT e.key, s.key, -s.value::numeric FROM entries e, jsonb_each_text(totals) s) AS amounts GROUP BY key, total HAVING sum(moved) <> 0`,
-	"the history and the movements differ": `SELECT key FROM (SELECT key, index, cause, total, moved FROM movements WHERE cause <> 'mirror:opening' AND time >= (SELECT history_from FROM mirror)
+	"the history and the movements differ": `SELECT key FROM (SELECT key, index, cause, total, moved FROM movements WHERE cause <> 'mirror:opening' AND key <> '' AND time >= (SELECT history_from FROM mirror)
 		UNION ALL SELECT h.key, index, cause, m.key, -m.value::numeric FROM history h, json_each_text(moved) m WHERE time >= (SELECT history_from FROM mirror)) AS amounts
 		GROUP BY key, index, cause, total HAVING sum(moved) <> 0`,
 	"a transfer makes or loses money": `SELECT index::text FROM movements WHERE cause IN ('give', 'transfer') GROUP BY index, total HAVING sum(moved) <> 0`,
