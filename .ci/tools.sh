@@ -33,10 +33,12 @@ client_packages=(
 	python3-pip python3-pycodestyle python3-setuptools python3-wheel
 )
 
+as_root() {
+	if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
 apt_get() {
-	local as_root=()
-	((EUID == 0)) || as_root=(sudo)
-	"${as_root[@]}" env SYSTEMD_OFFLINE=1 DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
+	as_root env SYSTEMD_OFFLINE=1 DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
 }
 
 install_packages() {
@@ -50,7 +52,15 @@ install_packages() {
 	if ((${#missing[@]} > 0)) || ! command -v promtool; then
 		apt_get update && apt_get install --no-install-recommends "${missing[@]}" && unpack_promtool || return
 	fi
-	install_javascript_checkers
+	install_postgresql && install_javascript_checkers
+}
+
+# install_postgresql keeps Debian from making a database of its own, and so from starting one. The mirror's tests start theirs.
+install_postgresql() {
+	local settings=/etc/postgresql-common/createcluster.d
+	! compgen -G '/usr/lib/postgresql/*/bin/initdb' || return 0
+	as_root mkdir -p $settings && echo 'create_main_cluster = false' | as_root tee $settings/no-main-cluster.conf &&
+		apt_get update && apt_get install --no-install-recommends postgresql
 }
 
 # unpack_promtool does not install the package, since that would start a server.

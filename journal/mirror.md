@@ -1,0 +1,57 @@
+# The mirror
+
+**The problem.** In a carrier's trial, the worst blocker was that care and finance could ask nothing. One subscriber's last 50 charges took a replay of the archive: 7 s for 1.2 million commands, and so 80 minutes for a day at 10,000 a second.
+The total liability took a full export. We did not want to write a query engine.
+
+## Which database
+
+A prototype loaded 3.8 million real rows into each, on three cores, once.
+
+| | PostgreSQL 15 | ClickHouse 18.16 | DuckDB 1.5, Parquet |
+|---|--:|--:|--:|
+| History, rows a second | 276,000 | 467,000 | 515,000 |
+| Current entries, rows a second | 39,000 a connection | 129,000 | 232,000, as a whole rewrite |
+| Bytes for a row of history | 296 | 34 | 22 |
+| Last 50 for a key | 1 ms | 7 to 14 ms | 20 to 45 ms |
+| Revenue by service | 0.61 s | 0.28 s | 0.29 s |
+
+PostgreSQL alone has transactions over rows and a position, can undo a lost history simply, and has a driver without cgo. The price is ten times the disk. So we keep a week of everything, and for longer only the tenth that moves a total.
+
+## Where the rows come from
+
+The feed has no entries, and adding them would cut its window from two minutes to about 14 s. So the mirror replays the archive, and costs the voters nothing.
+The machine gives each entry's image before and after a command. To split a renewal from the call that ran it, the mirror runs the steps again on a copy, one at a time, until the entry is as the command left it.
+Recording each step inside the machine would have saved that, but made every replica's drafts larger. Steps are pure, so the two agree: `TestImagesAccountForEveryChange` checks it on random histories.
+
+## What one transaction holds
+
+| Design | Result |
+|---|---|
+| Lanes by key, each with its own position, for everything | The prototype's plan. Totals would have needed the follower's own sums, and a rewrite would have put five million upserts ahead of the history. Not built |
+| One connection for history, movements and totals; the entries apart | Commit "Mirror the archive to PostgreSQL, with one connection for the history". We guessed that it would do, from the 276,000 above. With four JSON columns and an index in random order, a row took 15 µs, so it could just hold 60,000 a second |
+| The same, but several connections commit the history just before the position moves | Chosen. Rows beyond the position are deleted at the next start, so the lanes need no positions, and no division by key |
+
+Both caught up on one archive of a million accounts, 1.8 million calls and a rewrite, on 8 cores of a busy machine, once each. The history took 47 s and 33 s, and the busiest connection 40 s and 11 s of processor time. The second was bound by those cores.
+
+**The entries are a set of keys, and not a stream.** The replay notes which keys change, and reads their latest values when the database has room. A slow database thus gets fewer writes, and the memory is bounded by the number of keys.
+Keys that the sweep changed wait behind those that were called. A second position says from where a restart must replay to find them again.
+
+## Keeping the sums right
+
+A key's movements add up to its shares because every change of either the entry or the way of counting is booked.
+
+- **An upgrade may redefine a total and store nothing.** Only a scan finds that, and the machine can be scanned only between segments. Counting the old way until then was simpler, but would have booked half a second of calls in the old unit.
+  So the recount remembers the entries that change meanwhile. An upgrade that converts needs none: an entry is counted by the last version with its layout, and its conversion shows any difference.
+- **The first state, a gap and a restore are one operation.** It counts every entry, and books whatever differs from the database's sums.
+- **Nothing in a new archive says where it parts from the old.** So the mirror sets aside every row after the new archive's first snapshot, and takes one out again if the same row comes.
+
+## Smaller choices
+
+- **`json`, not `jsonb`,** which refuses a NUL. Replacing the NUL would have made the entry differ from the export. So it is stored exactly, and the views replace it as they read.
+- **A second mirror stands by.** With only a position to compare and set, two under systemd would have taken turns to fail, and a frozen one would have kept its row locks. A lock on a session that must keep pinging ends both.
+- **Any trouble begins afresh** from the database's position. That costs a snapshot's load for each blip, but needs no second path for a commit whose fate is unknown, or for a standby that has lost some.
+- **A flaw's detour is a floor of segments.** We first skipped to any snapshot with a higher index. One that began in the missing segment sent the mirror back and forth for ever, which `gap.txtar` found.
+
+## What it replaced
+
+Lanterna's `total.sql` and `statement.sql` worked out amounts from replies, and had four bugs between them. The mirror takes them from the rules' own totals.
