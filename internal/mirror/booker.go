@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,7 +49,8 @@ func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- 
 	if _, err := b.session.Exec(ctx, bookerSQL); err != nil {
 		return err
 	}
-	if _, err := b.session.Exec(ctx, `DELETE FROM history WHERE index > $1`, b.at.index); err != nil {
+	// Stale statistics must not have it read the whole history.
+	if _, err := b.session.Exec(ctx, fmt.Sprintf(`SET enable_seqscan = off; DELETE FROM history WHERE index > %d; RESET enable_seqscan`, b.at.index)); err != nil {
 		return err
 	}
 	if err := b.findLost(ctx, b.session); err != nil {

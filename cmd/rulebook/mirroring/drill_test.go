@@ -24,7 +24,7 @@ import (
 	"example.com/rulebook/internal/proof/story"
 )
 
-var drillFlags = flag.String("drill", "../../../workloads/rewrite-5m.json --voters 1", "the arguments of the drill that BenchmarkMirror follows")
+var drillFlags = flag.String("drill", "testdata/busy.json --voters 1", "the arguments of the drill that BenchmarkMirror follows")
 
 // A bench is a drill, and an archiver and a mirror that follow it.
 type bench struct {
@@ -99,9 +99,8 @@ func startBench(t testing.TB, drill []string, settings ...string) *bench {
 	return b
 }
 
-// end waits for the drill, and compares the mirror with an export of the archive's last state.
+// end compares the mirror with an export of the archive's last state.
 func (b *bench) end() *export {
-	b.check(<-b.drilled)
 	b.check(b.archiver.Process.Signal(syscall.SIGTERM))
 	b.archiver.Wait() // which may fail to reach the cluster
 	file := filepath.Join(b.dir, "export.jsonl.zst")
@@ -168,6 +167,7 @@ func TestADrillUnderFaultsEndsWithTheMirrorEqualToTheExport(t *testing.T) {
 			b.await("mirror.log", fmt.Sprintf(`(?s)\A(.*following the archive){%d}`, starts+1))
 		}
 	}
+	b.check(<-b.drilled)
 	want := b.end()
 	var version, causes int
 	b.check(b.query(`SELECT version, (SELECT count(DISTINCT cause) FROM history) FROM mirror`, &version, &causes))
@@ -181,20 +181,30 @@ func TestADrillUnderFaultsEndsWithTheMirrorEqualToTheExport(t *testing.T) {
 //	go test -tags tools ./cmd/rulebook/mirroring -run '^$' -bench Mirror -benchtime 1x -timeout 30m
 func BenchmarkMirror(t *testing.B) {
 	b := startBench(t, strings.Fields(*drillFlags), "shared_buffers=8GB", "max_wal_size=4GB", "wal_compression=lz4")
-	var lags, entryLags []float64
-	for last := uint64(0); len(b.drilled) == 0; time.Sleep(200 * time.Millisecond) {
-		var index uint64
-		var lag, entryLag float64
-		var loaded bool // The drill opens its accounts first, far faster than any caller would.
-		b.check(b.query(`SELECT m.index, extract(epoch FROM clock_timestamp() - m.time), coalesce(extract(epoch FROM clock_timestamp() - e.time), 0), version > 1
-			FROM mirror m, mirror_entries e`, &index, &lag, &entryLag, &loaded))
-		if index > last && last > 0 && loaded { // The lag that this commit has ended is the one before it.
-			t.Logf("index %d: %.1f s, entries %.1f s", index, lag, entryLag)
-			lags, entryLags = append(lags, lag), append(entryLags, entryLag)
-		}
-		last = index
+	type sample struct {
+		index         uint64
+		lag, entryLag float64
 	}
-	b.end()
+	var samples []sample
+	for ; len(b.drilled) == 0; time.Sleep(200 * time.Millisecond) {
+		var s sample
+		var upgraded bool // The drill first opens its accounts, far faster than any caller would. The mirror has until the first upgrade to catch up.
+		b.check(b.query(`SELECT m.index, extract(epoch FROM clock_timestamp() - m.time), coalesce(extract(epoch FROM clock_timestamp() - e.time), 0), version > 1
+			FROM mirror m, mirror_entries e`, &s.index, &s.lag, &s.entryLag, &upgraded))
+		if upgraded {
+			samples = append(samples, s)
+		}
+	}
+	b.check(<-b.drilled)
+	var lastWrite uint64
+	b.check(b.query(`SELECT max(index) FROM history`, &lastWrite))
+	var lags, entryLags []float64
+	for _, s := range samples {
+		if s.index < lastWrite {
+			lags, entryLags = append(lags, s.lag), append(entryLags, s.entryLag)
+		}
+	}
+	t.Logf("the lags, five a second: %.1f", lags)
 	slices.Sort(lags)
 	t.ReportMetric(lags[len(lags)/2], "s-lag-p50")
 	t.ReportMetric(slices.Max(lags), "s-lag-max")
@@ -204,6 +214,9 @@ func BenchmarkMirror(t *testing.B) {
 	b.check(err)
 	peak, _ := strconv.ParseFloat(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]), 64)
 	t.ReportMetric(peak/(1<<20), "GiB-peak")
+	if !testing.Short() { // The comparison takes minutes.
+		b.end()
+	}
 }
 
 // lastCharges times the guide's first question for keys drawn by their traffic, and returns the p99.
@@ -223,7 +236,7 @@ func (b *bench) lastCharges() float64 {
 		took = append(took, time.Since(began).Seconds()*1000)
 	}
 	var sizes string
-	b.check(conn.QueryRow(ctx, `SELECT string_agg(format('%s: %s rows of %s bytes', name, n, (SELECT sum(pg_total_relation_size(relid)) FROM pg_stat_user_tables WHERE relname ~ ('^' || name || '(_\d|$)')) / n), '; ')
+	b.check(conn.QueryRow(ctx, `SELECT string_agg(format('%s: %s rows of %s bytes', name, n, (SELECT sum(pg_total_relation_size(relid)) FROM pg_stat_user_tables WHERE relname ~ ('^' || name || '(_\d|$)'))::bigint / n), '; ')
 		FROM (VALUES ('history', (SELECT count(*) FROM history)), ('movements', (SELECT count(*) FROM movements)), ('entries', (SELECT count(*) FROM entries))) AS t (name, n)`).Scan(&sizes))
 	b.Log(sizes)
 	slices.Sort(took)
