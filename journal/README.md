@@ -146,6 +146,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.
 - [Believing a store](believing-a-store.md): checking each reply of S3, and finding the log's end without a listing.
 - [Signed archives](signed-archives.md): a key that outlasts rotations, and why removing the signatures gains nothing.
+- [The mirror](mirror.md): why PostgreSQL, what one transaction holds, and how the sums outlast upgrades and restores.
 - [The feed](feed.md): a window outside the heap that readers poll, and a cursor that lives in Kafka.
 - [When Kafka loses writes](kafka-losses.md): noticing it, and sending them again.
 - [Who exports a topic](who-exports-a-topic.md): why the first name owns it, so that no reader can leave a false note.

@@ -30,3 +30,4 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestTimersThatWereLeftOutAreNoPass` | Its half for level 4 is gone. The other is `TestTheTimersOfLargeKeysAreAllFollowed` |
 | `TestAFileFromBeforeTheRaiseIsKnownInAnotherSpelling` | It was an open bug. [No program can pass it](bugs/batch-from-before-the-raise-runs-again.md), and no cluster of this release begins such a file |
 | The case "below level 5" of a Kafka test | This release serves no cluster below level 5, and `TestOrderRisesThoughBothTopicsAreLostWhileTimeLags` keeps the same steps for an observer |
+| `reports.txtar`, `reports-of-steps.txtar`, `reports-of-sims-and-terms.txtar`, `reports-with-no-balance.txtar` | They tested two SQLite reports that [the mirror](mirror.md) replaces. `lanterna.txtar` has the statement's cases and the reading of compressed exports, and `TestADrillUnderFaultsEndsWithTheMirrorEqualToTheExport` the total across changes of layout |

@@ -27,7 +27,7 @@ archives:
     wrap_in_directory: true
     builds_info: {owner: root, group: root, mode: 0755}
     files:
-      - src: "{README.md,CHANGELOG.md,LICENSE*,deploy/alerts.yml,deploy/*.service,docs/*}"
+      - src: "{README.md,CHANGELOG.md,LICENSE*,deploy/alerts.yml,deploy/mirror-alerts.yml,deploy/*.service,docs/*}"
         info: &file {owner: root, group: root, mode: 0644, mtime: "2000-01-01T00:00:00Z"}
       - src: "examples/lanterna/**.{md,service,sql}"
         info: *file

@@ -9,7 +9,7 @@ import (
 	"example.com/rulebook/internal/sandbox"
 )
 
-// A Counter gives an entry's shares of some totals, on one goroutine. Only rehearsals and exports count totals.
+// A Counter gives an entry's shares of some totals, on one goroutine. No command counts totals.
 //
 // Rows outlast the versions that lack their table, and so do their shares. A row's share of a total
 // comes from the latest version that declares both the total and the table, in the layout that the row has.
