@@ -26,7 +26,7 @@ var layers = []string{
 	"internal/node/storage", "internal/node/transport", "internal/node",
 	"api", "internal/framed", "client", "internal/kafka",
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server/neighbour", "internal/server/readers", "internal/server",
-	"internal/archive/store", "internal/archive", "internal/export", "internal/importer", "internal/rerate",
+	"internal/archive/store", "internal/archive", "internal/export", "internal/mirror", "internal/importer", "internal/rerate",
 	"internal/clients", "internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
 	"examples", "workloads", "internal/proof/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/changing", "cmd/rulebook/archiving",
 	"cmd/rulebook/exporting", "cmd/rulebook/pacing", "cmd/rulebook/overriding", "cmd/rulebook/rehearsing", "cmd/rulebook/moving", "cmd/rulebook/starting", "cmd/rulebook/operating", "cmd/rulebook/long", "examples/lanterna/gy",
