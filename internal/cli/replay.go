@@ -164,9 +164,12 @@ func (c *replayCommand) otherRules(ctx context.Context, out *output, a *archive.
 	}
 	return func(catalog *lifecycle.Catalog, version uint32) (r rerate.Rules, err error) {
 		if r.Module = given; given == nil {
-			r.Module = catalog.Module(cmp.Or(c.UnderVersion, version))
+			from := cmp.Or(c.UnderVersion, version)
+			r.Module, r.Description = catalog.Module(from), catalog.Versions[from-1].Description
+		} else {
+			r.Description, err = describeModule(given)
 		}
-		if r.Description, err = describeModule(r.Module); err != nil || len(r.Description.Sheets)+len(files) == 0 {
+		if err != nil || len(r.Description.Sheets)+len(files) == 0 {
 			return r, err
 		}
 		had, err := sheet.In(catalog.Module(version), catalog.Versions[version-1].Description)

@@ -129,7 +129,8 @@ func (w *World) Hear(a machine.Applied, attested uint64) {
 		if from >= to || w.origin(c, c.Active().Number) == 0 {
 			return
 		}
-		w.report.First, _ = a.Place(from)
+		first, _ := a.Place(from)
+		w.report.First = max(first, c.Active().First) // The command that activates a version is not its own.
 	}
 	if from < to {
 		w.filling(c, false).add(a, from, to, w.AsSent)
