@@ -26,9 +26,22 @@ type draft struct {
 	order
 	fingerprint uint64        // tells a resend from another command with that id
 	executed    bool          // ahead of its turn
+	leads       bool          // it is the first of its group
 	malformed   error         // if it could not be parsed
 	sequence    kept.Sequence // as it leaves that, if it advances one
 	recalled    *Receipt      // see Machine.Recalled
+}
+
+// A pad is the memory for one worker's drafts of a block.
+type pad []draft
+
+// take returns drafts that stay where they are. They hold whatever they held before.
+func (p *pad) take(n int) []draft {
+	if len(*p)+n > cap(*p) {
+		*p = make(pad, 0, 2*cap(*p)+n)
+	}
+	*p = (*p)[:len(*p)+n]
+	return (*p)[len(*p)-n:]
 }
 
 // An order is a parsed command, with its place in the history.

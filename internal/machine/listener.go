@@ -3,6 +3,7 @@ package machine
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/pages"
@@ -29,24 +30,26 @@ type Run struct {
 
 	listener Listener
 	position int // of its first command in the block
-	drafts   []draft
+	drafts   []atomic.Pointer[draft]
 	_        [40]byte // keeps two runs out of one cache line
 }
 
 // Len returns the number of commands.
 func (r *Run) Len() int { return len(r.drafts) }
 
+func (r *Run) draft(i int) *draft { return r.drafts[i].Load() }
+
 // Receipt returns the receipt of the ith command.
-func (r *Run) Receipt(i int) *Receipt { return &r.drafts[i].receipt }
+func (r *Run) Receipt(i int) *Receipt { return &r.draft(i).receipt }
 
 // Answer returns what the sender of the ith command is told: the first answer if that is Recalled, and otherwise the receipt.
-func (r *Run) Answer(i int) *Receipt { return cmp.Or(r.drafts[i].recalled, r.Receipt(i)) }
+func (r *Run) Answer(i int) *Receipt { return cmp.Or(r.draft(i).recalled, r.Receipt(i)) }
 
 // Written is like the machine's, for the ith command.
-func (r *Run) Written(i int) (Written, bool) { return r.drafts[i].written() }
+func (r *Run) Written(i int) (Written, bool) { return r.draft(i).written() }
 
 // Log is like the machine's, for the ith command.
-func (r *Run) Log(i int) entry.Log { return r.drafts[i].logged() }
+func (r *Run) Log(i int) entry.Log { return r.draft(i).logged() }
 
 // Written is what a receipt does not say of a write that ran.
 type Written struct {
@@ -70,7 +73,7 @@ func (m *Machine) Recalled() *Receipt { return m.latest().recalled }
 // Idle returns the positions of the commands that ran no method, in the batch just applied. A batch's Done may call it.
 func (m *Machine) Idle() []int { return m.idle }
 
-func (m *Machine) latest() *draft { return &m.block.drafts[m.index-m.block.after-1] }
+func (m *Machine) latest() *draft { return m.block.drafts[m.index-m.block.after-1].Load() }
 
 // ran reports whether a method of the rules ran to its end.
 func (d *draft) ran() bool { return d.called && d.outcome != Refused && !d.wake }
@@ -107,7 +110,7 @@ func (m *Machine) prepareRun(r *Run) {
 		r.prefetch()
 	}
 	for i := range r.drafts {
-		d := &r.drafts[i]
+		d := r.draft(i)
 		m.trace.note(d.index, m.block.chains[r.position+i], d.writes())
 	}
 	if r.listener != nil {
@@ -119,11 +122,11 @@ func (m *Machine) prepareRun(r *Run) {
 func (r *Run) prefetch() {
 	var f pages.Prefetcher
 	for i := range r.drafts {
-		f.Add(pages.BytesOf(&r.drafts[i]))
+		f.Add(pages.BytesOf(r.draft(i)))
 	}
 	f.Fetch()
 	for i := range r.drafts {
-		if d := &r.drafts[i]; d.called && len(d.accesses) > 0 {
+		if d := r.draft(i); d.called && len(d.accesses) > 0 {
 			f.Add(pages.BytesOf(&d.accesses[0]))
 			f.Add(d.link[len(d.link)-1:])
 			f.Add(d.Args[:min(len(d.Args), 1)])
@@ -131,7 +134,7 @@ func (r *Run) prefetch() {
 	}
 	f.Fetch()
 	for i := range r.drafts {
-		if d := &r.drafts[i]; d.called && len(d.accesses) > 0 {
+		if d := r.draft(i); d.called && len(d.accesses) > 0 {
 			f.Add(d.accesses[0].Key())
 		}
 	}

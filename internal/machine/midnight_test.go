@@ -49,7 +49,7 @@ func applyAt(t testing.TB, m *Machine, now int64, commands [][]byte, l Listener)
 // Each account is woken and read, in any order, so half of the timers run in a call.
 func TestMidnightGivesNoCommandATurn(t *testing.T) {
 	const accounts = 500
-	m, commands := beforeMidnight(t, accounts, Options{Workers: 4, Grain: 1})
+	m, commands := beforeMidnight(t, accounts, Options{Workers: 4, Grain: 1, Patience: -1})
 	defer m.Close()
 	for i := range accounts {
 		commands = append(commands, encodeAll(commandsFor(t, m, words{"look", fmt.Sprintf("%012d", i)}))...)

@@ -11,7 +11,7 @@ import (
 // Real traffic has all of these all the time, beside a revoked name, a migration, a probation and a schedule.
 func TestOrdinaryCommandsGetNoTurn(t *testing.T) {
 	const each = 20
-	m := start(t, Genesis{Voters: 1, Level: 3, Module: variant(t, "whole")}, Options{Workers: 4, Grain: 1})
+	m := start(t, Genesis{Voters: 1, Level: 3, Module: variant(t, "whole")}, Options{Workers: 4, Grain: 1, Patience: -1})
 	defer m.Close()
 	named := func(c command.Command, kind, i int) command.Command {
 		binary.LittleEndian.PutUint32(c.ID[:], uint32(kind<<16|i))
@@ -62,7 +62,7 @@ func TestOrdinaryCommandsGetNoTurn(t *testing.T) {
 
 // Had a worker executed the copy, the later calls would have read its write, and each would need a turn.
 func TestAResendWithinABlockIsItsOnlySuspect(t *testing.T) {
-	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{Workers: 2, Grain: 1})
+	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{Workers: 2, Grain: 1, Patience: -1})
 	defer m.Close()
 	add := call(t, m, "add", `{"key": "busy", "amount": 1}`)
 	var commands [][]byte

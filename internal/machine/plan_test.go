@@ -9,7 +9,7 @@ import (
 
 // One conflict teaches the machine that a transfer's second argument is a key. From then on, transfers join groups.
 func TestGroupsFollowEveryKeyOfATransfer(t *testing.T) {
-	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{Workers: 2, Grain: 1})
+	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{Workers: 2, Grain: 1, Patience: -1})
 	defer m.Close()
 	var commands [][]byte
 	for _, c := range []command.Command{

@@ -52,7 +52,7 @@ type Ran struct {
 
 // Read sets r to the ith command, and reuses the memory of its images.
 func (a Applied) Read(i int, r *Ran) {
-	d := &a.m.block.drafts[i]
+	d := a.m.block.drafts[i].Load()
 	r.Kind, r.Outcome, r.Log = d.Kind, d.receipt.Outcome, d.logged()
 	r.Images, r.Catalog = a.m.imagesOf(d, r.Images[:0])
 	r.Written, r.Wrote = d.written()

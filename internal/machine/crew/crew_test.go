@@ -136,3 +136,24 @@ func TestAWorkerYieldsAfterEachPieceOfBackgroundWork(t *testing.T) {
 		t.Errorf("it yielded %d times in %d pieces", got, pieces)
 	}
 }
+
+func TestAJobEndsWithoutAWorkerThatHasRisen(t *testing.T) {
+	c := New(2, nil)
+	defer c.Close()
+	risen, resume, goesOn := make(chan struct{}), make(chan struct{}), true
+	c.Start(2, 2, func(worker, part int) {
+		if part == 0 {
+			c.Seat(worker).Rise()
+			close(risen)
+			<-resume
+			goesOn = c.Seat(worker).Sit()
+		}
+	})
+	<-risen
+	c.Stop()
+	c.Start(2, 0, nil) // which it must not take for its own
+	close(resume)
+	if c.Gather(); goesOn {
+		t.Error("it was told that its job goes on")
+	}
+}

@@ -29,7 +29,7 @@ func TestBlocksComeToWhatOneCommandAtATimeDoes(t *testing.T) {
 		y := composeMedley(t, seed)
 		for _, workers := range []int{1 + int(seed%3), 4, 13} {
 			t.Run(fmt.Sprintf("seed=%d/workers=%d", seed, workers), func(t *testing.T) {
-				p := performMedley(t, y, seed, workers)
+				p := performMedley(t, y, seed, workers, patient)
 				if p.rehearsable == 0 {
 					t.Error("the scene has no calls")
 				}
@@ -39,6 +39,7 @@ func TestBlocksComeToWhatOneCommandAtATimeDoes(t *testing.T) {
 				}
 			})
 		}
+		t.Run(fmt.Sprintf("seed=%d/impatient", seed), func(t *testing.T) { performMedley(t, y, seed, 5, impatient) })
 	}
 }
 
@@ -50,7 +51,7 @@ func TestBlocksWeatherStorms(t *testing.T) {
 	for seed := range *storms {
 		y := &composeStorm(t, seed, release.Highest).medley
 		maps.Copy(met, y.met)
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { performMedley(t, y, seed, 2+int(seed*5%16)) })
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { performMedley(t, y, seed, 2+int(seed*5%16), []int{patient, 0, impatient}[seed%3]) })
 	}
 	for _, what := range []any{
 		protocol.KeyCollides, protocol.StateFull, protocol.ReceiptsFull, protocol.RecordStuck, protocol.ByProbation, protocol.BySchedule, protocol.ProbationPassed,
@@ -61,8 +62,11 @@ func TestBlocksWeatherStorms(t *testing.T) {
 	}
 }
 
-func performMedley(t *testing.T, y *medley, seed uint64, workers int) *performance {
-	options := machine.Options{Loader: compiler, Workers: workers, Grain: 1, PartitionBits: workers % 7, RecallBytes: medleyRecall, TraceSteps: 500}
+// An impatient machine takes over from any worker that it would have to wait for, and commits while those are still at work.
+const patient, impatient = -1, 1
+
+func performMedley(t *testing.T, y *medley, seed uint64, workers, patience int) *performance {
+	options := machine.Options{Loader: compiler, Workers: workers, Grain: 1, Patience: patience, PartitionBits: workers % 7, RecallBytes: medleyRecall, TraceSteps: 500}
 	p := &performance{Rand: rand.New(rand.NewPCG(seed, uint64(workers))), medley: y, t: t, window: recent.New(64 << 20), past: past.Memory{Size: 64 << 10}}
 	p.m = must(machine.New(y.genesis, options))(t)
 	defer p.m.Close()
