@@ -35,6 +35,11 @@ func Restart[T any](s []T) []T {
 	return s[:0]
 }
 
+// WillAppend hints that n bytes will soon be added to a chain that is not empty.
+func (p *Pool) WillAppend(c *Chain, n int) {
+	WillWrite(p.data(c.Pages.last)[Size-c.room:][:min(n, int(c.room))])
+}
+
 // WillFind hints that a hash will soon be looked for.
 func (d *Directory) WillFind(hash uint32) {
 	hintRead(unsafe.Pointer(&d.ids[uint64(hash)>>(32-d.depth)]), 1)
