@@ -17,10 +17,12 @@ type write struct {
 // fewWrites are quicker to search than to index.
 const fewWrites = 8
 
-// Reset empties the overlay.
+// Reset empties the overlay. It shortens an index that was mostly empty, or one large block would slow down all later ones.
 func (o *Overlay) Reset() {
 	if len(o.writes) > fewWrites {
-		clear(o.index)
+		if clear(o.index); len(o.index) > 16*len(o.writes) {
+			o.index = o.index[:len(o.index)/2]
+		}
 	}
 	clear(o.writes) // or they would keep a large block's memory alive
 	o.writes = o.writes[:0]
@@ -86,7 +88,7 @@ func (o *Overlay) indexLast() {
 	case n <= fewWrites:
 		return
 	case 2*n > len(o.index):
-		o.index, indexed = make([]int32, max(2*len(o.index), 8*fewWrites)), 0
+		o.index, indexed = append(o.index[:0], make([]int32, max(2*len(o.index), 8*fewWrites))...), 0
 	case n == fewWrites+1:
 		indexed = 0
 	}
