@@ -63,6 +63,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Converting ahead of the sweep](converting-ahead.md): whole partitions, prepared by scouts, which a step only adopts.
 - [The designs that lost](designs-that-lost.md): a replica split over machines, a compiler of our own, and a codec in machine code.
 - [Drafts](drafts.md): workers decide calls, only suspects get a turn, and why 32 workers gain nothing.
+- [Fewer workers, and none that is waited for](fewer-workers.md): a grain that follows the load, taking over from a stalled worker, and why the host's share did not halve.
 - [Tails, stocks and wider addresses](tails-and-stocks.md): compaction, the pool's lock, and a state beyond 64 GiB.
 - [A thinner step of the sweep](a-thinner-step.md): what moved to the workers, and why a step's limits stay.
 - [Quotas that fit the machine](quotas-that-fit.md): the defaults, and the guard on memory for large machines.

@@ -22,6 +22,7 @@ import (
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -37,7 +38,7 @@ var (
 	resendShare   = flag.Float64("resends", 0.001, "the share of writes that come twice")
 	keyedShare    = flag.Float64("keyed", 0.1, "the share of writes with a life of five minutes, as over HTTP")
 	longProbation = flag.Bool("probation", true, "keep the new version on probation throughout the rewrite")
-	formatLevel   = flag.Int("level", 3, "the format level")
+	formatLevel   = flag.Int("level", release.Highest, "the format level")
 	firstRules    = flag.String("from", "v1", "the version of Lanterna to begin with")
 	nextRules     = flag.String("to", "v3", "the version that rewrites the records")
 )
