@@ -50,8 +50,6 @@ type role interface {
 	followVoters()
 	// needed reports whether others would wait if this replica stopped now.
 	needed() bool
-	// snapshotTurn returns when, within a period, this replica writes its snapshot.
-	snapshotTurn(period time.Duration) time.Duration
 
 	// supply returns the last batch that children may be fed, and the latest seal.
 	supply() (last uint64, seal tree.Seal)

@@ -210,7 +210,7 @@ func TestAPassThatTheCeilingPausedGoesOnByItself(t *testing.T) {
 				job.Args = must(c.rules.programs[cheap].Description().Jobs[0].Args.FromJSON(nil, []byte(`{"amount": 1000000000}`)))
 				gift.Body = job
 				c.do(gift)
-				c.await("it pauses", 5*time.Second, func() bool { return c.status().Job.State == status.JobPaused })
+				c.await("it pauses", 5*time.Second, func() bool { job := c.status().Job; return job != nil && job.State == status.JobPaused })
 				want := status.JobDone
 				if operatorPauses {
 					c.do(command.Command{Body: command.Pause{}})

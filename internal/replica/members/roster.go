@@ -81,12 +81,6 @@ func (r *Roster) Matches(voters consensus.Set) bool { return r.voters == voters 
 // VotesHere reports whether this replica is.
 func (r *Roster) VotesHere() bool { return r.Votes(r.self) }
 
-// Place returns how many voters and learners come before a member, and how many there are.
-func (r *Roster) Place(member int) (before, of int) {
-	present := r.voters | r.learners
-	return (present & (1<<member - 1)).Len(), max(present.Len(), 1)
-}
-
 // Voters returns how many there are.
 func (r *Roster) Voters() int { return r.voters.Len() }
 

@@ -98,15 +98,16 @@ type Sizes struct {
 	KeptShare, MostShare float64
 	// SnapshotEvery is the time between snapshots of a small state.
 	SnapshotEvery time.Duration
-	// Restart is the time within which a snapshot should be loaded, and the log after it replayed.
+	// Restart is the time within which even the largest snapshot should be loaded, and the log after it replayed.
 	Restart time.Duration
 	// Doubled is the bytes of records that any snapshot may keep in memory after a sweep has replaced them, or 0 for no limit.
 	Doubled uint64
 	// Shortcut is what it takes to copy and load the smallest snapshot, and compile its rules.
 	Shortcut time.Duration
-	// SnapshotRate is what snapshots may cost on average, and LoadRate how fast one
-	// is loaded, and at best copied. Both are in bytes of state a second.
-	SnapshotRate, LoadRate float64
+	// LoadRate is how fast a snapshot is loaded, and at best copied, in bytes of state a second.
+	LoadRate float64
+	// Speedup is how many times as fast the log is replayed as a machine with time to spare executes it.
+	Speedup float64
 }
 
 // Config is what a Keeper needs.
@@ -119,9 +120,7 @@ type Config struct {
 	Others  Others
 	Sizes   Sizes
 	Name    string
-	// Now is the cluster's time, and Turn this replica's moment for snapshots within a period of it.
-	Now  func() time.Time
-	Turn func(period time.Duration) time.Duration
+	Now     func() time.Time // the cluster's
 
 	// OnLoaded follows the start of a new state, and OnAbandoned its end.
 	OnLoaded, OnAbandoned func()
@@ -289,7 +288,7 @@ func (k *Keeper) load() {
 			k.Trimmer.released = 0
 			k.Snapshots.stored = sizeAt{meta.Index, k.cfg.Applier.Head().Usage.Size()}
 			k.measured = k.Snapshots.stored
-			k.Snapshots.backlog.age, k.Snapshots.backlog.work = 0, 0
+			k.Snapshots.gauge, k.Snapshots.begunAt = gauge{}, 0
 			k.cfg.OnLoaded()
 		}
 	})

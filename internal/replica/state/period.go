@@ -1,80 +1,63 @@
 package state
 
-import (
-	"time"
+import "time"
 
-	"example.com/rulebook/internal/replica/consensus"
+// A snapshot costs as much as the state is large, however little has changed. So it is kept until one of three things has worn it out:
+//
+//  1. Its age, since only writing the next one finds damage in memory, and replaces a file that has rotted.
+//  2. The time that a restart would need to replay the log after it.
+//  3. The bytes of that log.
+//
+// After all have restarted, the cluster answers once a majority has replayed. The voters' snapshots
+// are evenly spread in age (see turn.go), so the oldest may be nearly twice as old as that time allows.
+
+const (
+	// snapshotRate is what snapshots cost while their age decides, in bytes of state a second.
+	snapshotRate = 6 << 20
+	// longestPeriod bounds the time for which damage stays unnoticed.
+	longestPeriod = 30 * time.Minute
+	// A restart may take restartLoads times as long as its load, or shortRestart if that is more.
+	restartLoads, shortRestart = 6, 16 * time.Second
 )
-
-// A restart loads the snapshot, and then does again all that the machine has done since that was taken. So the
-// time between snapshots is as long as their cost asks for, unless the machine is so busy that a restart would take too long.
-
-// backlog measures what a restart would replay, in the time that it took the first time. A replay has larger turns, and so is quicker.
-type backlog struct {
-	age, work time.Duration // since the last snapshot was taken, or the state was loaded
-	writing   time.Duration // what the last one took
-}
-
-func (b *backlog) tick(working bool) {
-	b.age += consensus.TickInterval
-	if working {
-		b.work += consensus.TickInterval
-	}
-}
-
-// after returns the work that there will be at some age, if the machine stays as busy.
-func (b *backlog) after(age time.Duration) time.Duration {
-	return time.Duration(float64(age) * float64(b.work) / float64(max(b.age, 1)))
-}
 
 // loading returns how long it takes to load a state of some size.
 func (s Sizes) loading(size uint64) time.Duration {
 	return time.Duration(float64(size) / s.LoadRate * float64(time.Second))
 }
 
-// Turn returns the moment for snapshots of the voter in one of so many places, within a period that is least times a power of two.
-// Among an odd number, a doubled period keeps every other one of a voter's turns. So voters stay apart even while their periods differ.
-func Turn(place, places int, least, period time.Duration) time.Duration {
-	for p := least; p < period && places%2 == 1; p *= 2 {
-		if place%2 == 1 {
-			place += places // its turn in the second half
-		}
-		place /= 2
-	}
-	return period * time.Duration(place) / time.Duration(places)
+// period returns the age at which a snapshot is worn out.
+func (s Sizes) period(size uint64) time.Duration {
+	return max(s.SnapshotEvery, min(time.Duration(float64(size)/snapshotRate*float64(time.Second)), longestPeriod))
 }
 
-// quietPeriod is the longest, and follows from the size alone.
-func (s Sizes) quietPeriod(size uint64) time.Duration {
-	period := s.SnapshotEvery
-	for (2*period).Seconds()*s.SnapshotRate <= float64(size) {
+// replayAllowed returns what a restart may spend on the log.
+func (s Sizes) replayAllowed(size uint64) time.Duration {
+	loading := s.loading(size)
+	return min(max(restartLoads*loading, shortRestart), s.Restart) - loading
+}
+
+// life is all that a snapshot's wear follows from.
+type life struct {
+	backlog
+	size, log uint64        // bytes of the state, and of the log after the snapshot
+	writing   time.Duration // that the next one will take
+	voters    int
+	sweeping  bool
+}
+
+// wear is 0 for a new snapshot, and 1 when the next should begin.
+func (s Sizes) wear(l life) float64 {
+	period := s.period(l.size)
+	// However long a restart would take, no replica writes for more than half of the time.
+	shortest := min(max(s.SnapshotEvery, 2*l.writing), period)
+	// A sweep competes for the cores, and takes fresh memory while a snapshot is written. So age alone can wait for its end.
+	if l.sweeping && l.size > s.Doubled {
 		period *= 2
 	}
-	return period
-}
-
-// period returns the time between snapshots, which is SnapshotEvery times a power of two.
-// untilTurn says when this replica's next turn would come, if a period were chosen.
-func (s Sizes) period(size uint64, voters int, b backlog, untilTurn func(period time.Duration) time.Duration) time.Duration {
-	period := s.quietPeriod(size)
-	writing := max(b.writing, s.loading(size))
-	// No replica writes for more than half of the time, and no more than two voters write at once.
-	shortest := max(s.SnapshotEvery, 2*writing, writing*time.Duration(voters)/2)
-	restart := func() time.Duration {
-		return s.loading(size) + b.after(max(period, b.age+untilTurn(period))+writing)
-	}
-	for period/2 >= shortest && restart() > s.Restart {
-		period /= 2
-	}
-	return period
-}
-
-// yieldsToSweep reports whether a turn that falls in a sweep should be let pass. The two compete for the cores, and
-// the snapshot makes the sweep take fresh memory. But a restart must stay short, even if the machine never rests until the next turn.
-func (s Sizes) yieldsToSweep(size uint64, b backlog) bool {
-	if size <= s.Doubled { // too small to be felt
-		return false
-	}
-	writing := max(b.writing, s.loading(size))
-	return s.loading(size)+b.work+s.quietPeriod(size)+writing <= s.Restart
+	age := l.age.Seconds()
+	// The log goes on growing until the next one is on the disk.
+	allowed := s.replayAllowed(l.size).Seconds() - l.replay.Seconds()*l.writing.Seconds()/max(age, shortest.Seconds())
+	allowed *= float64(l.voters) / float64(l.voters/2+1)
+	byLog := max(l.replay.Seconds()/max(allowed, 1e-9), float64(l.log)/float64(s.LogMost))
+	return max(age/period.Seconds(), min(byLog, age/shortest.Seconds()))
 }

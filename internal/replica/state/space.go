@@ -114,10 +114,15 @@ func (t *Trimmer) grain() uint64 {
 	return min(usual, uint64(t.keeper.space.Stretch()/8))
 }
 
+// tooSoon reports whether the last one is too recent for another before its turn.
+func (s *Snapshots) tooSoon() bool {
+	return s.gauge.total.age-s.begunAt < max(hurryAfter, s.took)
+}
+
 // pressed reports whether the log needs a snapshot before its turn, and one would fit.
 func (s *Snapshots) pressed() bool {
 	k := s.keeper
-	if s.backlog.age < max(hurryAfter, s.backlog.writing) || k.Trimmer.kept() <= k.logFits() {
+	if s.tooSoon() || k.Trimmer.kept() <= k.logFits() {
 		return false
 	}
 	space := k.Space()
@@ -127,7 +132,7 @@ func (s *Snapshots) pressed() bool {
 // unsure reports whether a snapshot before its turn could keep new records from being refused, by showing how little room they take.
 func (s *Snapshots) unsure() bool {
 	k := s.keeper
-	if s.alarm != "" || s.backlog.age < max(hurryAfter, s.backlog.writing) || k.measured.index != s.onDisk.Index {
+	if s.alarm != "" || s.tooSoon() || k.measured.index != s.onDisk.Index {
 		return false
 	}
 	space := k.Space()

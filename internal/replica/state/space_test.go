@@ -28,7 +28,7 @@ func keeperWith(batches, snapshot uint64) (*Keeper, *trimmedLog) {
 	log := new(trimmedLog)
 	k := &Keeper{cfg: Config{Log: log, Roster: members.NewRoster(nil, cluster.File{}, 0, 1), Sizes: Sizes{LogKept: mib}}}
 	k.Trimmer = &Trimmer{cfg: &k.cfg, keeper: k}
-	k.Snapshots = &Snapshots{keeper: k, backlog: backlog{age: time.Second}}
+	k.Snapshots = &Snapshots{keeper: k, gauge: gauge{total: backlog{age: time.Second}}}
 	k.Snapshots.onDisk.Index = snapshot
 	k.Trimmer.Inherit(0, 0)
 	data := make([]byte, mib-entryBytes)
