@@ -15,6 +15,8 @@ const (
 	// A link is narrow once packets have queued on it for longQueue, for narrowTicks on end.
 	longQueue   = 80 * time.Millisecond
 	narrowTicks = 20
+	// seldomStalls is in times a second. One stall raises a voter's average above it for half a second.
+	seldomStalls = 0.5
 	// A follower's link shows nothing, so the verdict stands for a time, which doubles if it soon recurs.
 	leastNarrowFor, mostNarrowFor = time.Minute, time.Hour
 )
@@ -62,11 +64,12 @@ func (r *voting) queueing() time.Duration {
 }
 
 // watchLink blames neither a process that is short of processor time, nor a network that is as slow for every voter.
+// A voter that keeps standing still shows nothing of the network: it delays the leader's echoes, and may see no delay in its own.
 func (r *voting) watchLink() {
 	queues := false
 	if own := r.roster.Own().Queueing; r.raft.Leads() && own > longQueue+handOffs*r.loop.Delay()+r.loop.SlackTime() {
 		for _, p := range r.roster.InReach() {
-			queues = queues || p.Report.Serving && p.Report.Queueing < own/4
+			queues = queues || p.Report.Serving && p.Report.Stalls < seldomStalls && p.Report.Queueing < own/4
 		}
 	}
 	r.uplink.tick(r.loop.Elapsed(), queues)
