@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -129,33 +130,32 @@ func TestTheLogGrowsForALaggardOnlyWhereTheDiskHasRoom(t *testing.T) {
 	}
 }
 
-func TestEveryOtherSnapshotYieldsToASweepUnlessARestartWouldBeLong(t *testing.T) {
+func TestEveryOtherSnapshotYieldsToASweepUnlessTheLogIsLong(t *testing.T) {
 	t.Parallel()
-	withThreeVoters(t, nil, func(s *story) {
-		s.do("watch-sweep") // for its accounts
-		hurried, patient := s.machines[2], s.machines[3]
-		written := map[*host]map[uint64]bool{hurried: {}, patient: {}}
-		for h := range written {
-			h.sizes.Doubled, h.sizes.SnapshotEvery = 1, 30*time.Millisecond
-		}
-		hurried.sizes.Restart = 10 * time.Millisecond
-		for _, name := range []string{"r2", "r3"} {
-			s.do("relaunch " + name)
-			s.do("until " + name + ` says "serving"`)
-		}
-		s.do("upgrade 2")
-		s.do("upgrade 3")
-		s.runUntil(time.Minute, func() bool {
-			for h, indexes := range written {
-				if h.disk.meta.Unconverted > 0 {
-					indexes[h.disk.meta.Index] = true
+	writtenInASweep := func(logMost uint64) int {
+		sizes, rules, written := replica.DefaultSizes(), *duesRules(), map[uint64]bool{}
+		sizes.Doubled, sizes.SnapshotEvery, sizes.LogMost, rules.level = 1, 300*time.Millisecond, logMost, release.Highest
+		w := newWorld(&rules, rand.New(rand.NewPCG(1, 1)), 3, tracer())
+		w.weather, w.sweepRecords = fairWeather, 1
+		err := w.play(sizes, func() {
+			c, disk := club{w, t}, &w.machines[3].disk.meta
+			c.runFor(3 * time.Second)
+			c.join(joining{First: 1, Last: 1500, In: 1e9})
+			c.do(c.gift())
+			c.await("the job", time.Minute, func() bool {
+				if disk.Unconverted > 0 {
+					written[disk.Index] = true
 				}
-			}
-			return patient.disk.meta.Version == 3 && patient.disk.meta.Unconverted == 0
+				return len(written) > 0 && disk.Unconverted == 0
+			})
 		})
-		turns, taken := len(written[hurried]), len(written[patient])
-		if turns < 6 || taken < turns/2-1 || taken > turns/2+1 {
-			t.Errorf("in a sweep of %d turns, it wrote %d snapshots", turns, taken)
+		if err != nil {
+			t.Fatal(err)
 		}
-	})
+		return len(written)
+	}
+	turns, taken := writtenInASweep(1), writtenInASweep(1<<30)
+	if turns < 6 || taken < turns/2-1 || taken > turns/2+1 {
+		t.Errorf("in a sweep of %d turns, it wrote %d snapshots", turns, taken)
+	}
 }

@@ -91,14 +91,15 @@ func TestAtMostTwoVotersWriteAtOnce(t *testing.T) {
 	}
 }
 
-// A burst that begins during a snapshot adds to the log that it was to spare.
+// Nothing foresees a burst that begins during a snapshot, and each voter sees its turn up to a spell late.
 func TestARestartStaysShortWhereverABurstFalls(t *testing.T) {
 	for _, voters := range []int{1, 3, 7, 9} {
 		for burstAt := time.Duration(0); burstAt < 10*time.Minute; burstAt += 37 * time.Second {
 			r := newRota(voters, 1.7e9, 16, 5*time.Second)
 			r.run(burstAt, 0.3)
 			r.run(20*time.Second, 0.65) // as in a rewrite
-			if r.run(10*time.Minute, 0.3); r.restart > shortRestart+(r.writing+spell)*65*65/100/100 {
+			unforeseen := (r.writing + time.Duration(voters/2+1)*spell) * 65 * 65 / 100 / 100
+			if r.run(10*time.Minute, 0.3); r.restart > shortRestart+unforeseen {
 				t.Errorf("with %d voters and a burst at %v, a restart would take %v", voters, burstAt, r.restart)
 			}
 		}
