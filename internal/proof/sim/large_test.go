@@ -159,3 +159,16 @@ func TestEveryOtherSnapshotYieldsToASweepUnlessTheLogIsLong(t *testing.T) {
 		t.Errorf("in a sweep of %d turns, it wrote %d snapshots", turns, taken)
 	}
 }
+
+func TestAnIdleReplicaFindsThatItsSnapshotHasRottedAndWritesAnother(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, nil, func(s *story) {
+		r3, period := s.machines[3], replica.DefaultSizes().SnapshotEvery
+		s.runFor(2 * period)
+		before := r3.disk.meta
+		s.do("damage-snapshot r3")
+		if s.runFor(period + time.Second); r3.disk.damaged || r3.disk.meta.Position != before.Position {
+			t.Errorf("a period later its snapshot is at %v, and was at %v. It is damaged: %v", r3.disk.meta.Position, before.Position, r3.disk.damaged)
+		}
+	})
+}
