@@ -4,11 +4,18 @@ import (
 	"sort"
 	"time"
 
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
-// A gauge takes the machine to be evenly busy during a spell.
-const spell = time.Second
+const (
+	// spell is the time between a gauge's readings.
+	spell = time.Second
+	// serialShare is the part of one worker's time for a command that more workers cannot share.
+	serialShare = 0.2
+	// sweepLoads is how many times as long as loading some records it takes to sweep them.
+	sweepLoads = 2
+)
 
 // backlog is what has happened since some moment.
 type backlog struct {
@@ -22,9 +29,9 @@ func (b backlog) less(earlier backlog) backlog {
 
 // A gauge measures the backlog of this replica's snapshot, and of any later one.
 type gauge struct {
-	total, saved backlog       // since the state was loaded: until now, and until the snapshot on the disk was taken
-	work         time.Duration // of the present spell
-	readings     []reading     // since that snapshot
+	total, saved backlog   // since the state was loaded: until now, and until the snapshot on the disk was taken
+	unconverted  uint64    // records, at the last tick
+	readings     []reading // since that snapshot
 }
 
 // A reading is the total at the end of a spell.
@@ -33,15 +40,24 @@ type reading struct {
 	total backlog
 }
 
-// tick reckons a replay from the time that executing took. A replay has larger turns, which more workers can share, and so is
-// quicker by up to speedup. The busier the machine was, the larger its turns already were, and one that never rested gains nothing.
-func (g *gauge) tick(head uint64, speedup float64) {
+// executed takes a turn of the machine. Calls arrive a few at a time, and so keep few workers busy, where a replay has enough for all.
+func (g *gauge) executed(took time.Duration, sharers float64, workers int) {
+	timeWith := func(workers float64) float64 { return serialShare + (1-serialShare)/max(workers, 1) }
+	g.total.replay += time.Duration(float64(took) * timeWith(float64(workers)) / timeWith(sharers))
+}
+
+// swept counts the records that a sweep has passed. Workers converted them between the turns, and a replay leaves no time for that.
+func (g *gauge) swept(u machine.Usage, s Sizes) {
+	if passed := g.unconverted - min(u.Unconverted, g.unconverted); passed > 0 {
+		g.total.replay += sweepLoads * s.loading(passed*(u.Bytes/max(u.Records, 1)))
+	}
+	g.unconverted = u.Unconverted
+}
+
+func (g *gauge) tick(head uint64) {
 	if g.total.age += consensus.TickInterval; g.total.age%spell != 0 {
 		return
 	}
-	busy := g.work.Seconds() / spell.Seconds()
-	g.total.replay += time.Duration(float64(g.work) * min(max(busy, 1/speedup), 1))
-	g.work = 0
 	if n := len(g.readings); n == 0 || g.readings[n-1].batch != head {
 		g.readings = append(g.readings, reading{head, g.total})
 	}

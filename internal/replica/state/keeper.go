@@ -106,8 +106,8 @@ type Sizes struct {
 	Shortcut time.Duration
 	// LoadRate is how fast a snapshot is loaded, and at best copied, in bytes of state a second.
 	LoadRate float64
-	// Speedup is how many times as fast the log is replayed as a machine with time to spare executes it.
-	Speedup float64
+	// Workers is how many can share the commands of a replay.
+	Workers int
 }
 
 // Config is what a Keeper needs.

@@ -34,7 +34,7 @@ func (k *Keeper) Shortage() string { return k.shortage.alarm }
 
 // GotOn takes a turn of executing that ended without an error.
 func (k *Keeper) GotOn(r apply.Result) {
-	k.Snapshots.gauge.work += r.Took
+	k.Snapshots.gauge.executed(r.Took, r.Sharers, k.cfg.Sizes.Workers)
 	if k.shortage.alarm != "" && r.Ran() {
 		k.cfg.Loop.Log.Info("no longer short of memory")
 		k.shortage = shortage{}

@@ -34,7 +34,7 @@ func newRota(voters int, size uint64, cores float64, writing time.Duration) *rot
 	return &rota{sizes: sizesOn(cores), size: size, writing: writing, voters: make([]rotaVoter, voters)}
 }
 
-func (r *rota) run(length time.Duration, busy float64) {
+func (r *rota) run(length time.Duration, replay float64) {
 	for end := r.now + length; r.now < end; {
 		r.now += time.Second
 		reported := map[int]uint64{}
@@ -45,7 +45,7 @@ func (r *rota) run(length time.Duration, busy float64) {
 		writers := 0
 		for i := range r.voters {
 			v := &r.voters[i]
-			v.run(busy*(1+float64(i%3)*r.uneven), r.sizes.Speedup)
+			v.run(replay * (1 + float64(i%3)*r.uneven))
 			if replays = append(replays, v.own().replay); !v.stuck {
 				r.oldest = max(r.oldest, v.own().age)
 				r.step(v, i, maps.Clone(reported))
@@ -77,13 +77,13 @@ func (r *rota) step(v *rotaVoter, self int, others map[int]uint64) {
 // Writing takes half as long again as loading, which is all that a voter knows before its first.
 func TestAtMostTwoVotersWriteAtOnce(t *testing.T) {
 	for _, voters := range []int{3, 5, 7, 9} {
-		for _, busy := range []float64{0.15, 0.5, 0.9} {
+		for _, busy := range []float64{0.05, 0.25, 0.9} {
 			for burstAt := time.Duration(0); burstAt < time.Hour; burstAt += 11 * time.Minute {
 				r := newRota(voters, 10e9, 8, 30*time.Second)
 				r.uneven = 0.05
-				r.run(burstAt, 0.05)
+				r.run(burstAt, 0.01)
 				r.run(20*time.Minute, busy)
-				if r.run(20*time.Minute, 0.05); r.atOnce > mostWriters || r.written < voters {
+				if r.run(20*time.Minute, 0.01); r.atOnce > mostWriters || r.written < voters {
 					t.Errorf("of %d voters, %v busy from %v, %d wrote at once, and %d in all", voters, busy, burstAt, r.atOnce, r.written)
 				}
 			}
@@ -96,10 +96,10 @@ func TestARestartStaysShortWhereverABurstFalls(t *testing.T) {
 	for _, voters := range []int{1, 3, 7, 9} {
 		for burstAt := time.Duration(0); burstAt < 10*time.Minute; burstAt += 37 * time.Second {
 			r := newRota(voters, 1.7e9, 16, 5*time.Second)
-			r.run(burstAt, 0.3)
-			r.run(20*time.Second, 0.65) // as in a rewrite
-			unforeseen := (r.writing + time.Duration(voters/2+1)*spell) * 65 * 65 / 100 / 100
-			if r.run(10*time.Minute, 0.3); r.restart > shortRestart+unforeseen {
+			r.run(burstAt, 0.1)
+			r.run(20*time.Second, 0.4) // as in a rewrite
+			unforeseen := (r.writing + time.Duration(voters/2+1)*spell) * 4 / 10
+			if r.run(10*time.Minute, 0.1); r.restart > shortRestart+unforeseen {
 				t.Errorf("with %d voters and a burst at %v, a restart would take %v", voters, burstAt, r.restart)
 			}
 		}
