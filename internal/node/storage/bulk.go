@@ -59,7 +59,7 @@ func (w *syncingWriter) Write(p []byte) (n int, err error) {
 	for n < len(p) && err == nil {
 		full := w.units*bulkUnit - int(w.offset%bulkUnit)
 		taken := min(len(p)-n, full-len(w.filling))
-		w.filling = append(w.filling, p[n:n+taken]...)
+		w.filling = append(slices.Grow(w.filling, full-len(w.filling)), p[n:n+taken]...)
 		n += taken
 		if len(w.filling) == full {
 			err = w.flush()
