@@ -13,8 +13,6 @@ const (
 	spell = time.Second
 	// serialShare is the part of one worker's time for a command that more workers cannot share.
 	serialShare = 0.2
-	// sweepLoads is how many times as long as loading some records it takes to sweep them.
-	sweepLoads = 2
 )
 
 // backlog is what has happened since some moment.
@@ -47,9 +45,10 @@ func (g *gauge) executed(took time.Duration, sharers float64, workers int) {
 }
 
 // swept counts the records that a sweep has passed. Workers converted them between the turns, and a replay leaves no time for that.
+// It adds about as much as loading them would take.
 func (g *gauge) swept(u machine.Usage, s Sizes) {
 	if passed := g.unconverted - min(u.Unconverted, g.unconverted); passed > 0 {
-		g.total.replay += sweepLoads * s.loading(passed*(u.Bytes/max(u.Records, 1)))
+		g.total.replay += s.loading(passed*(u.Bytes/max(u.Records, 1)))
 	}
 	g.unconverted = u.Unconverted
 }

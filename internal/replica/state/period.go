@@ -12,12 +12,18 @@ import "time"
 // are evenly spread in age (see turn.go), so the oldest may be nearly twice as old as that time allows.
 
 const (
-	// snapshotRate is what snapshots cost while their age decides, in bytes of state a second.
-	snapshotRate = 6 << 20
+	// leastRate is what snapshots cost while their age decides, and thriftyRate the most
+	// that is spent on a restart that is quicker than Sizes.Restart. Both are in bytes of state a second.
+	leastRate, thriftyRate = 6 << 20, 40 << 20
 	// longestPeriod bounds the time for which damage stays unnoticed.
 	longestPeriod = 30 * time.Minute
-	// A restart may take restartLoads times as long as its load, or shortRestart if that is more.
-	restartLoads, shortRestart = 6, 16 * time.Second
+
+	// A state of up to smallState bytes aims to restart within quickRestart. That leaves room for replicas that
+	// share a disk, and so load several times as slowly. The aim grows with the state, to Sizes.Restart at largeState.
+	quickRestart           = 11 * time.Second
+	smallState, largeState = 3e9, 9e9
+	// A slow machine aims at no less than so many times its load.
+	restartLoads = 4
 )
 
 // loading returns how long it takes to load a state of some size.
@@ -25,15 +31,15 @@ func (s Sizes) loading(size uint64) time.Duration {
 	return time.Duration(float64(size) / s.LoadRate * float64(time.Second))
 }
 
-// period returns the age at which a snapshot is worn out.
-func (s Sizes) period(size uint64) time.Duration {
-	return max(s.SnapshotEvery, min(time.Duration(float64(size)/snapshotRate*float64(time.Second)), longestPeriod))
+// period returns the time between snapshots that cost so many bytes a second.
+func (s Sizes) period(size uint64, rate float64) time.Duration {
+	return max(s.SnapshotEvery, min(time.Duration(float64(size)/rate*float64(time.Second)), longestPeriod))
 }
 
-// replayAllowed returns what a restart may spend on the log.
-func (s Sizes) replayAllowed(size uint64) time.Duration {
-	loading := s.loading(size)
-	return min(max(restartLoads*loading, shortRestart), s.Restart) - loading
+// aim returns how long a restart should take.
+func (s Sizes) aim(size uint64) time.Duration {
+	growth := max(float64(size)-smallState, 0) / (largeState - smallState)
+	return min(max(quickRestart+time.Duration(min(growth, 1)*float64(s.Restart-quickRestart)), restartLoads*s.loading(size)), s.Restart)
 }
 
 // life is all that a snapshot's wear follows from.
@@ -47,17 +53,24 @@ type life struct {
 
 // wear is 0 for a new snapshot, and 1 when the next should begin.
 func (s Sizes) wear(l life) float64 {
-	period := s.period(l.size)
+	aged := func(period time.Duration) float64 { return l.age.Seconds() / period.Seconds() }
+	longest := s.period(l.size, leastRate)
 	// However long a restart would take, no replica writes for more than half of the time.
-	shortest := min(max(s.SnapshotEvery, 2*l.writing), period)
+	shortest := min(max(s.SnapshotEvery, 2*l.writing), longest)
+	thrifty := max(s.period(l.size, thriftyRate), shortest)
 	// A sweep competes for the cores, and takes fresh memory while a snapshot is written. So age alone can wait for its end.
 	if l.sweeping && l.size > s.Doubled {
-		period *= 2
+		longest *= 2
 	}
-	age := l.age.Seconds()
 	// The log goes on growing until the next one is on the disk.
-	allowed := s.replayAllowed(l.size).Seconds() - l.replay.Seconds()*l.writing.Seconds()/max(age, shortest.Seconds())
-	allowed *= float64(l.voters) / float64(l.voters/2+1)
-	byLog := max(l.replay.Seconds()/max(allowed, 1e-9), float64(l.log)/float64(s.LogMost))
-	return max(age/period.Seconds(), min(byLog, age/shortest.Seconds()))
+	meanwhile := l.replay.Seconds() * l.writing.Seconds() / max(l.age, shortest).Seconds()
+	replayed := func(restart time.Duration) float64 {
+		allowed := ((restart - s.loading(l.size)).Seconds() - meanwhile) * float64(l.voters) / float64(l.voters/2+1)
+		return l.replay.Seconds() / max(allowed, 1e-9)
+	}
+	return max(
+		aged(longest),
+		min(replayed(s.aim(l.size)), aged(thrifty)),
+		min(max(replayed(s.Restart), float64(l.log)/float64(s.LogMost)), aged(shortest)),
+	)
 }

@@ -11,7 +11,7 @@ import (
 // sizesOn returns the default ones for a machine of 8 cores or more.
 func sizesOn(cores float64) Sizes {
 	return Sizes{
-		SnapshotEvery: 10 * time.Second, Restart: 100 * time.Second, LogMost: 4 << 30, Doubled: 256 << 20,
+		SnapshotEvery: 10 * time.Second, Restart: 110 * time.Second, LogMost: 4 << 30, Doubled: 256 << 20,
 		LoadRate: cores / 8 * (500 << 20),
 	}
 }
@@ -36,15 +36,17 @@ func TestThePeriodFollowsTheStateAndTheTraffic(t *testing.T) {
 		{"tiny and busy", 1e6, 1e6, 8, 1, 1, false, 0, 10},
 		{"5 million accounts, quiet", 1.7e9, 1e3, 16, 0.01, 7, false, 5, 271},
 		{"5 million, quiet, in a sweep", 1.7e9, 1e3, 16, 0.01, 7, true, 5, 541},
-		{"5 million", 1.7e9, 2e6, 16, 0.1, 7, false, 5, 243},
-		{"5 million in a sweep, which cannot put off what a restart needs", 1.7e9, 2e6, 16, 0.1, 7, true, 5, 243},
-		{"5 million on one voter", 1.7e9, 2e6, 16, 0.1, 1, false, 5, 139},
-		{"5 million, saturated", 1.7e9, 10e6, 16, 1, 7, false, 5, 17},
+		{"5 million", 1.7e9, 2e6, 16, 0.2, 7, false, 5, 74},
+		{"5 million in a sweep, which cannot put off what a restart needs", 1.7e9, 2e6, 16, 0.2, 7, true, 5, 74},
+		{"5 million on one voter", 1.7e9, 2e6, 16, 0.2, 1, false, 5, 42},
+		{"5 million, saturated, where a quick restart is too dear", 1.7e9, 10e6, 16, 1, 7, false, 5, 41},
+		{"5 million on one core", 1.7e9, 1e6, 170.0 / 500 * 8, 0.2, 7, false, 28, 202},
 		{"30 million, quiet", 10e9, 1e3, 8, 0.01, 7, false, 30, 1590},
-		{"30 million", 10e9, 2e6, 8, 0.1, 7, false, 30, 1364},
-		{"30 million, with large commands", 10e9, 20e6, 8, 0.1, 7, false, 30, 215},
+		{"30 million", 10e9, 2e6, 8, 0.2, 7, false, 30, 744},
+		{"30 million, with large commands", 10e9, 20e6, 8, 0.2, 7, false, 30, 215},
+		{"30 million, saturated", 10e9, 10e6, 8, 1, 7, false, 30, 107},
 		{"100 million, quiet", 32e9, 1e3, 16, 0.01, 7, false, 35, 1800},
-		{"100 million and busy", 32e9, 10e6, 16, 0.49, 7, false, 35, 187},
+		{"100 million and busy", 32e9, 10e6, 16, 0.5, 7, false, 35, 217},
 		{"100 million on a slow disk", 32e9, 10e6, 16, 1, 1, false, 150, 300},
 	} {
 		var g gauge
@@ -78,7 +80,7 @@ func TestASweepCountsThoughNoTurnWaitedForIt(t *testing.T) {
 	for _, unconverted := range []uint64{0, 1e6, 1e6, 4e5, 0, 0} {
 		g.swept(machine.Usage{Records: 1e6, Bytes: 300e6, Unconverted: unconverted}, sizes)
 	}
-	if got, want := g.own().replay, sweepLoads*sizes.loading(300e6); (got - want).Abs() > time.Millisecond {
+	if got, want := g.own().replay, sizes.loading(300e6); (got - want).Abs() > time.Millisecond {
 		t.Errorf("it would be replayed in %v, want %v", got, want)
 	}
 }

@@ -95,11 +95,11 @@ func TestAtMostTwoVotersWriteAtOnce(t *testing.T) {
 func TestARestartStaysShortWhereverABurstFalls(t *testing.T) {
 	for _, voters := range []int{1, 3, 7, 9} {
 		for burstAt := time.Duration(0); burstAt < 10*time.Minute; burstAt += 37 * time.Second {
-			r := newRota(voters, 1.7e9, 16, 5*time.Second)
+			r := newRota(voters, 0.5e9, 16, 2*time.Second)
 			r.run(burstAt, 0.1)
 			r.run(20*time.Second, 0.4) // as in a rewrite
 			unforeseen := (r.writing + time.Duration(voters/2+1)*spell) * 4 / 10
-			if r.run(10*time.Minute, 0.1); r.restart > shortRestart+unforeseen {
+			if r.run(10*time.Minute, 0.1); r.restart > quickRestart+unforeseen {
 				t.Errorf("with %d voters and a burst at %v, a restart would take %v", voters, burstAt, r.restart)
 			}
 		}
@@ -109,7 +109,7 @@ func TestARestartStaysShortWhereverABurstFalls(t *testing.T) {
 func TestTakingTurnsAddsFewSnapshots(t *testing.T) {
 	r := newRota(7, 1.7e9, 16, 5*time.Second)
 	r.run(time.Hour, 0.01)
-	if least := 7 * int(time.Hour/r.sizes.period(r.size)); r.written < least || r.written > least+7 || r.atOnce > 1 {
+	if least := 7 * int(time.Hour/r.sizes.period(r.size, leastRate)); r.written < least || r.written > least+7 || r.atOnce > 1 {
 		t.Errorf("%d were written in an hour, %d at once; want about %d", r.written, r.atOnce, least)
 	}
 }
@@ -120,7 +120,7 @@ func TestVotersThatNeverWriteHoldUpNobodyForLong(t *testing.T) {
 		for i := range stuck {
 			r.voters[i].stuck = true
 		}
-		if r.run(3*time.Hour, 0.01); r.oldest > r.sizes.period(r.size)+9*r.writing {
+		if r.run(3*time.Hour, 0.01); r.oldest > r.sizes.period(r.size, leastRate)+9*r.writing {
 			t.Errorf("beside %d such voters, a snapshot got %v old", stuck, r.oldest)
 		}
 	}
