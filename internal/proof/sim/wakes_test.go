@@ -299,9 +299,10 @@ func TestTimersThatTheQuotaRefusesDoNotHoldUpLaterOnes(t *testing.T) {
 		c.join(joining{First: 1, Last: refused, Grow: 20})
 		c.join(joining{First: 0, Last: 0, In: 1000, Grow: -1})
 		c.do(command.Command{Body: command.SetQuotas{Quotas: settings.Quotas{Records: 1024}}})
+		resumed := c.now // Their pause of 10 s may begin before the operator has the answer.
 		c.do(command.Command{Body: command.ResumeTimers{}})
 		c.expect(2*time.Second, refused+1, status.Timer{Set: refused}, true)
-		c.expect(8*time.Second, refused+1, status.Timer{Set: refused}, true)
+		c.expect(resumed+10*time.Second-c.now, refused+1, status.Timer{Set: refused}, true)
 		c.expect(4*time.Second, 2*refused+1, status.Timer{Set: refused}, true)
 	})
 }
