@@ -20,7 +20,7 @@ const (
 
 	// A state of up to smallState bytes aims to restart within quickRestart. That leaves room for replicas that
 	// share a disk, and so load several times as slowly. The aim grows with the state, to Sizes.Restart at largeState.
-	quickRestart           = 11 * time.Second
+	quickRestart           = 10 * time.Second
 	smallState, largeState = 3e9, 9e9
 	// A slow machine aims at no less than so many times its load.
 	restartLoads = 4
