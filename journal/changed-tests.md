@@ -1303,3 +1303,9 @@ It required the refusal of a stored call that the account [can now tell from a c
 It failed once in 36 runs. h2spec opens a GET without ending it, and then sends a faulty frame on that stream. Since a1cfa00e the server answers such a GET at once and closes the stream, as RFC 9113 allows, so the fault could come too late to be judged.
 The relay now makes a POST of those requests, which the server holds open as it used to hold a GET. All 146 cases still run. Keeping the stream open in the server was tried, but makes a client that never ends its GET wait for the close.
 The relay also reads to the end before it closes, since a reset in place of a close failed another case once in 112 runs. Then 200 runs passed.
+
+## Two simulations that passed by their draws
+
+Moving [the snapshots' turns](when-to-snapshot.md) changed the random delays of every simulation.
+`TestAPassThatTheCeilingPausedGoesOnByItself` read the leader's job as soon as any voter had answered, and crashed if the leader had yet to show it. It now waits for that, within the same time.
+`TestTimersThatTheQuotaRefusesDoNotHoldUpLaterOnes` counted a pause of exactly 10 s from the operator's answer, which may come after the pause has begun. It failed for one seed in twelve before the change. It now counts from the operator's request.
