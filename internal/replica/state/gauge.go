@@ -48,7 +48,7 @@ func (g *gauge) executed(took time.Duration, sharers float64, workers int) {
 // It adds about as much as loading them would take.
 func (g *gauge) swept(u machine.Usage, s Sizes) {
 	if passed := g.unconverted - min(u.Unconverted, g.unconverted); passed > 0 {
-		g.total.replay += s.loading(passed*(u.Bytes/max(u.Records, 1)))
+		g.total.replay += s.loading(passed * (u.Bytes / max(u.Records, 1)))
 	}
 	g.unconverted = u.Unconverted
 }
