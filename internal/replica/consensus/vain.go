@@ -91,7 +91,7 @@ func (n *Node) keepsEraFrom(voter int, m *raftpb.Message) bool {
 // listenForAMajority runs at every tick.
 func (n *Node) listenForAMajority() {
 	unopposed := false
-	for id := range n.Voters().All() {
+	for id := range n.Quorum().Voters().All() { // one that is being removed may be the candidate to which the rest give way
 		if theirs := n.peers[id].term; id != n.cfg.Self && EraOf(theirs) < EraOf(n.hard.Term) && n.lately(id).Standing != Absent {
 			if unopposed = !n.servesWithout(theirs); !unopposed {
 				break
