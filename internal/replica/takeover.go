@@ -19,7 +19,7 @@ import (
 const (
 	// A suspicion is repeated every suspicionEvery, until suspicionFor after its last news. It lapses when a repeat is well overdue.
 	suspicionEvery, suspicionLasts, suspicionFor = 20 * time.Millisecond, 45 * time.Millisecond, 200 * time.Millisecond
-	// Neighbours notice at the same moment, so each waits up to neighboursWithin for the others' word, lest all campaign.
+	// neighboursWithin is how long a voter waits for its neighbours' word.
 	neighboursWithin = 2 * time.Millisecond
 	// Each term adds work. So nobody takes over once terms have come faster than termEvery, by more than spareTerms.
 	termEvery, spareTerms = 500 * time.Millisecond, 6
@@ -105,16 +105,21 @@ func (r *voting) whyTakeOver(now time.Duration) string {
 	case !r.watch.Watching():
 	case r.watch.Silent().Has(t.leader):
 		return r.roster.Name(t.leader) + " fell silent in the midst of its work"
-	case t.leader == 0 && now > t.termAt+r.electionTakes():
+	case t.leader == 0 && r.givesUpElection(now):
 		return "the last candidate did not win"
 	}
 	return ""
 }
 
-// electionTakes returns how long one may well take.
-func (r *voting) electionTakes() time.Duration {
-	return slices.Max(r.roster.Own().RoundTrips) + r.watch.LongStall() + time.Duration(r.saving)*consensus.TickInterval
+// givesUpElection reports whether this voter has refused the term's candidate, or so many have that it cannot win, or it has had its time.
+func (r *voting) givesUpElection(now time.Duration) bool {
+	takes := r.farthest() + r.watch.LongStall() + time.Duration(r.saving)*consensus.TickInterval
+	refusing := r.consenting(now)
+	return !r.raft.Voted() || refusing != 0 && !r.elects(r.roster.Counted()&^(refusing|r.watch.Silent())) || now > r.takeover.termAt+takes
 }
+
+// farthest returns the longest round trip to another voter.
+func (r *voting) farthest() time.Duration { return slices.Max(r.roster.Own().RoundTrips) }
 
 func (r *voting) tellSuspicion(now time.Duration, consents bool) {
 	t := &r.takeover
@@ -158,25 +163,55 @@ func (r *voting) suspecting(now time.Duration, test func(*suspicion) bool) (vote
 	return voters
 }
 
+// consenting returns the voters that would have another leader than this term's.
+func (r *voting) consenting(now time.Duration) consensus.Set {
+	return r.suspecting(now, func(s *suspicion) bool { return s.Consents && s.term == r.takeover.term })
+}
+
 // isHeir reports whether this voter should campaign now.
 func (r *voting) isHeir(now time.Duration) bool {
-	t := &r.takeover
-	consenting := r.suspecting(now, func(s *suspicion) bool { return s.Consents && s.term == t.term })
-	if r.watch.Neighbours()&^(consenting|r.watch.Silent()) != 0 && now < t.consentAt+neighboursWithin {
+	t, consenting := &r.takeover, r.consenting(now)
+	running := r.roster.Counted() &^ r.watch.Silent()
+	// Others may be noticing at this moment too, and all would campaign: neighbours as a rule, and anyone after a failed election.
+	awaited, within := r.watch.Neighbours(), neighboursWithin
+	if t.leader == 0 {
+		awaited, within = running, r.farthest()
+	}
+	if awaited&running&^consenting != 0 && now < t.consentAt+within {
 		return false
 	}
 	// A neighbour is the first to notice, and has the longest log as a rule. It needs only a second opinion.
-	neighbour := r.bestOf(consenting&r.siteOf(t.leader), consenting, r.roster.Counted()&^r.watch.Silent())
-	if neighbour != r.Self {
-		return neighbour == 0 && r.bestOf(consenting, consenting, consenting) == r.Self
+	switch r.bestOf(consenting&r.siteOf(t.leader), consenting, running) {
+	case r.Self:
+		return r.hasSecond(now, consenting) || r.elects(consenting)
+	case 0:
+		return r.bestOf(consenting, consenting, consenting) == r.Self
+	}
+	return false
+}
+
+// hasSecond takes a distant voter's consent only if no neighbour runs, since one that does not consent still hears the leader.
+func (r *voting) hasSecond(now time.Duration, consenting consensus.Set) bool {
+	if near := r.siteOf(r.takeover.leader).Without(r.Self) &^ r.watch.Silent(); near != 0 {
+		return near&consenting != 0
 	}
 	for second := range consenting.Without(r.Self).All() {
-		// A word from afar may be about an earlier silence, unless this one has lasted for as long as that was on its way.
-		if r.watch.Neighbours().Has(second) || now >= t.consentAt+r.roster.Peer(second).RoundTrip()/2 {
+		// Its word may be about an earlier silence, unless this one has lasted for as long as that was on its way.
+		if now >= r.takeover.consentAt+r.roster.Peer(second).RoundTrip()/2 {
 			return true
 		}
 	}
 	return false
+}
+
+// elects reports whether some voters' votes would be enough.
+func (r *voting) elects(voters consensus.Set) bool {
+	return r.raft.Quorum().Spare(func(voter int) consensus.Voice {
+		if !voters.Has(voter) {
+			return consensus.Voice{}
+		}
+		return r.voice(voter)
+	}) >= 0
 }
 
 // bestOf returns the best of some candidates, if the electors can elect it, or 0. Only those who consent have said where their logs end.
@@ -187,13 +222,12 @@ func (r *voting) bestOf(candidates, consenting, electors consensus.Set) (best in
 			best = voter
 		}
 	}
-	spare := r.raft.Quorum().Spare(func(voter int) consensus.Voice {
-		if !electors.Has(voter) || consenting.Has(voter) && said[voter].End.Compare(said[best].End) > 0 {
-			return consensus.Voice{}
+	for voter := range consenting.All() {
+		if said[voter].End.Compare(said[best].End) > 0 {
+			electors = electors.Without(voter)
 		}
-		return r.voice(voter)
-	})
-	if spare < 0 {
+	}
+	if !r.elects(electors) {
 		return 0
 	}
 	return best

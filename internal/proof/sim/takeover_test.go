@@ -167,17 +167,19 @@ func TestLosingABusyLeaderCostsLittle(t *testing.T) {
 func TestHostsThatStallAreHidden(t *testing.T) {
 	t.Parallel()
 	const window = 5 * time.Second
-	for seed := range tellingsOf(4) {
+	var all []*call
+	for seed := range uint64(4) {
 		underLoad(t, 7, seed, func(s *story) {
 			calls := s.load(window)
 			s.keepStopping(window, .03, s.noisySpell)
 			s.runFor(window + time.Second)
-			waits := waitsOf(*calls)
-			p99 := waits[len(waits)*99/100]
-			if t.Logf("p99 %v, longest %v, %d elections", p99, slices.Max(waits), s.elections()); p99 > 50*time.Millisecond {
-				t.Errorf("telling %d is over 50 ms", seed)
-			}
+			all = append(all, *calls...)
 		})
+	}
+	waits := waitsOf(all)
+	p99 := waits[len(waits)*99/100]
+	if t.Logf("the p99 was %v, and the longest wait %v", p99, slices.Max(waits)); p99 > 50*time.Millisecond || slices.Max(waits) > time.Second {
+		t.Error("the limits are 50 ms and a second")
 	}
 }
 
@@ -230,6 +232,25 @@ func TestAVoterThatExecutesNothingLosesItsClients(t *testing.T) {
 			t.Errorf("a command waited for %v, and there were %d elections", gap, s.elections())
 		}
 	})
+}
+
+// The leader's neighbours lack its last batches, so the heir deposes it and cannot win.
+func TestAnHeirThatCannotWinIsSoonReplaced(t *testing.T) {
+	t.Parallel()
+	for seed := range tellingsOf(8) {
+		underLoad(t, 7, seed, func(s *story) {
+			calls := s.load(700 * time.Millisecond)
+			s.runFor(200*time.Millisecond + s.upTo(50*time.Millisecond))
+			s.do("drop everything from r1 to r4 r7")
+			s.runFor(30 * time.Millisecond)
+			s.heal(line{})
+			s.runFor(700 * time.Millisecond)
+			gap, takeovers := slices.Max(waitsOf(*calls)), s.stats["takeover"]
+			if t.Log(gap); gap > 100*time.Millisecond || takeovers != 2 {
+				t.Errorf("in telling %d a command waited for %v, through %d takeovers", seed, gap, takeovers)
+			}
+		})
+	}
 }
 
 // Each new leader is stopped soon after it has won.
