@@ -35,3 +35,13 @@ It showed that a wrong timer may be due, and not yet have run. At first we settl
 
 The prototype put every key in doubt that shared a call with one that was. On 8 million commands with busy keys and 1% of transfers, 147 calls that would have been declined then put 22,920 keys in doubt, with 95% of the money owed.
 A transfer that moves the same amount in both courses has no bearing on what its receiver is owed. So doubt now spreads only to a key that the call would have changed otherwise.
+
+## Using all cores
+
+The prototype ran everything in `Emit`, on one goroutine: 122,000 calls a second on three cores. The target is 500,000 on 16.
+
+We did not run a second machine. It would double the memory, and the two would have to agree on where each sweep has got to.
+Instead the real course is copied out in chunks of 32,768 commands, and the other course runs a chunk on all cores, by shards of keys.
+
+- **Dividing a chunk into groups that share no key** was rejected on paper. With busy keys, a few transfers join most of a chunk into one group. So a call with several keys only makes their shards meet.
+- **Keys that only the other rules use** cannot be foreseen. The chunk is then run again with those keys known, and after three tries on one core. That costs nothing for a change of price, and is exact for any rules.

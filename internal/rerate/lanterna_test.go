@@ -71,7 +71,9 @@ func (c *carrier) trade(calls int) {
 }
 
 func TestARefundOfLanternaIsAsItsModelSaysAndIsPaidOnce(t *testing.T) {
-	t.Parallel()
+	if t.Parallel(); testing.Short() {
+		t.Skip("it compiles four versions of Lanterna")
+	}
 	c := &carrier{newLedger(t, lanterna(t, 2)), rand.New(rand.NewPCG(1, 2)), model.New().StartOn(model.Version{Number: 2}), model.New().StartOn(model.Version{Number: 2})}
 	for first := uint64(0); first < subscribers; first += 32 {
 		c.send(&model.ProvisionArgs{First: first, Count: 32, Seed: 1, LowPPM: 300_000})

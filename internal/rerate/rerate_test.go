@@ -217,7 +217,9 @@ func TestTheDifferencesAreThoseOfASecondLedger(t *testing.T) {
 	} {
 		for seed, asSent := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", as sent ", asSent), func(t *testing.T) {
-				t.Parallel()
+				if t.Parallel(); testing.Short() && name != "keys that were never used" {
+					t.Skip("one case has all the ways in which workers meet")
+				}
 				h := newHistory(t, uint64(len(name)+seed), versions[1])
 				first, replaced := under[1]
 				if !replaced {
