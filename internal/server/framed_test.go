@@ -144,3 +144,26 @@ func FuzzFramed(f *testing.F) {
 		}
 	})
 }
+
+// One goroutine writes both callers' answers, until it meets the full socket.
+func TestAFramedCallerThatReadsNothingHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, true, "a")
+	args, err := c.Replicas[0].Node.Catalog().Active().Description.Find("pad").Args.FromJSON(nil, []byte(`{"amount": 30000}`))
+	must(t, err)
+	const calls = 250 // whose replies are more than the sockets hold
+	deaf, other := dialFramed(t, c, "caller"), dialFramed(t, c, "caller")
+	for tag := range uint64(calls) {
+		call := &api.Commands{Commands: []*api.Command{{Tag: tag, Method: "pad", Arguments: args}}}
+		deaf.send(call)
+		other.send(call)
+		other.await(t, func(m *api.Answers) bool { return len(m.Answers) > 0 })
+	}
+	answered := map[uint64]bool{}
+	deaf.await(t, func(m *api.Answers) bool {
+		for _, a := range m.Answers {
+			answered[a.Tag] = true
+		}
+		return len(answered) == calls
+	})
+}
