@@ -3,7 +3,7 @@
 **The problem.** With no sandbox at all, a call took 4.3 µs of processor time on four workers and 2.5 on one. We wanted half of that.
 On separate machines, 1,144 of 1,219 hold-ups were in execution, and we suspected that a block waits for whichever worker has lost its core.
 
-**We did not halve it.** The whole state machine takes a quarter less at 60,000 calls a second, and, by its profiles, about 5% less when saturated.
+**We did not halve it.** In its benchmark, the whole state machine takes a quarter less at 60,000 calls a second with no rewrite, and, by its profiles, about 5% less when saturated.
 A block now waits less than half as long for stalled workers.
 
 Unless said otherwise, the figures are from `BenchmarkMachine` on a virtual machine that had other work. Two builds ran at once, on equal sets of cores that they swapped in each round.
@@ -21,6 +21,8 @@ A rewrite gains nothing here, since its step already cut each batch into halves 
 
 A fixed grain of 128 would let the lane get busier than it was. The governor slows the sweep once that share passes 0.65, and stretches batches from 0.5.
 So the grain is 128 up to a share of 0.4, and falls to 32 by 0.55. A replica that is short of time behaves as before.
+
+We have not seen this gain in a cluster. In our one drill of it, three voters on crowded cores were over half busy, and took 24.8 µs a command with it, 25.1 without it and 25.1 on one worker.
 
 ## A stalled worker
 
@@ -45,6 +47,9 @@ The commit waits only for seats. A worker that wakes after its block has ended f
 | Crowded cores, in a rewrite | 111, 97, 77, 80 | 142, 99, 91, 102 |
 | Free cores, steady | 608, 702, 528, 459 | 578, 635, 587, 471 |
 | Free cores, in a rewrite | 425, 433, 371, 415 | 386, 442, 405, 432 |
+
+With 30% of the calls on one account, one share is very long. Takeovers then gave 197, 224, 242 and 270 in steady traffic, against 186, 209, 211 and 238 without them.
+In a rewrite they gave 151, 156, 174 and 264, against 143, 170, 157 and 246, for up to 6% more processor time.
 
 The locks and the copies take about 1% of a profile.
 

@@ -16,6 +16,7 @@ import (
 //  3. For each answer that was guessed, suspect checks whether the state now gives the same. If all do, deciding
 //     again would make the same draft. Otherwise the command gets a turn, in which it is decided on the state itself.
 //
+// A worker that outlasts its block gets wrong answers from then on, but can hand in no draft.
 // A false suspicion costs only time. On one worker nothing is decided ahead, and every command gets a turn.
 
 // suspect reports whether a draft may differ from what its command comes to now.
