@@ -110,6 +110,7 @@ func (r *voting) govern() {
 	if r.sweepIsDue() { // so that a new leader goes on at the same pace
 		c.Records = uint64(r.applier.Head().Usage.Records)
 	}
+	c.Compiling = r.compiler.Busy()
 	c.StepsWait = r.waker.Behind() || r.sweepSteps() > r.plan.Steps/2
 	last := r.plan
 	r.plan, r.voters = govern.Decide(last, c), c.Voters

@@ -20,6 +20,7 @@ import (
 //	leader b1, leader none
 //	sweep 30000000                   so many records are being rewritten
 //	steps wait, steps keep-up        timers or a job would run faster, or not
+//	compiling begins, compiling ends
 //	saving 300ms                     a quorum may need so long to save a batch
 //	wait 50                          ticks pass
 //	a1 plans Limit=12 Pacers=a1,a2   after one more tick, a voter's plan must hold these
@@ -101,6 +102,8 @@ func (s *scenario) do(words []string) (faults []string) {
 		s.Leader = slices.Index(names, words[1])
 	case "steps":
 		s.StepsWait = words[1] == "wait"
+	case "compiling":
+		s.Compiling = words[1] == "begins"
 	case "saving":
 		s.Saving = must(time.ParseDuration(words[1]))
 	case "sweep":
