@@ -196,6 +196,8 @@ func TestNoTakeoverIsNeedless(t *testing.T) {
 		},
 		"cores are full": func(s *story) {
 			s.keepStopping(lasts, .5, func() time.Duration { return time.Duration(s.rng.ExpFloat64() * float64(6*time.Millisecond)) })
+			s.do("wait 300ms") // Until some ticks have been late, a stall of the leader looks like any other.
+			s.do("mark")
 		},
 		"execution is overloaded": func(s *story) { s.do("slow-machine all 80ms") },
 		"a neighbour is starved": func(s *story) {

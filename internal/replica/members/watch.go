@@ -20,6 +20,9 @@ const (
 	busyBatches, busyFor = 3, time.Second
 	// Jitter is the lateness of a loop's ticks, leaving out the rareStalls worst of the last jitterTicks.
 	jitterTicks, rareStalls = 100, 3
+	// Cores can fill at once, as when every replica begins to compile. So the third worst of the last burstTicks counts too,
+	// unless the voter is wary, and expects stalls.
+	burstTicks = 20
 	// Timers alone cause usualJitter. Any more is allowed for jitterTimes over.
 	usualJitter, jitterTimes = 2 * time.Millisecond, 4
 
@@ -36,10 +39,11 @@ type Watch struct {
 	voters [consensus.MostVoters + 1]watched
 
 	beacon    time.Duration // as promised, or 0 while it does not watch
-	allowance time.Duration
+	strain    time.Duration // this voter's or the usual, whichever is more
+	allowance time.Duration // for that, on top of every limit
 	busyUntil time.Duration
 	lastBatch uint64
-	lateness  [jitterTicks]time.Duration
+	lateness  [jitterTicks]time.Duration // the latest first
 
 	neighbours, silent consensus.Set
 	long               consensus.Set // in a long stall
@@ -57,7 +61,15 @@ func NewWatch(r *Roster) *Watch { return &Watch{roster: r} }
 // Tick measures the loop's jitter.
 func (w *Watch) Tick() {
 	l := w.roster.loop
-	w.lateness[l.Ticks()%jitterTicks] = max(l.Gap()-consensus.TickInterval, 0)
+	copy(w.lateness[1:], w.lateness[:])
+	w.lateness[0] = max(l.Gap()-consensus.TickInterval, 0)
+	strain := w.strain
+	if w.beacon == usualBeacon {
+		burst := [burstTicks]time.Duration(w.lateness[:])
+		slices.Sort(burst[:])
+		strain = max(strain, burst[burstTicks-3])
+	}
+	w.allowance = jitterTimes * max(strain-usualJitter, 0)
 }
 
 // Promise completes this voter's report. It takes the ticks for which the voter has served.
@@ -86,7 +98,7 @@ func (w *Watch) Promise(own *Report, servedFor int) {
 		stalled, strains = stalled|p.Report.SawStall, append(strains, p.Report.strain())
 	}
 	slices.Sort(strains)
-	w.allowance = jitterTimes * max(max(own.Jitter, strains[(len(strains)-1)/2])-usualJitter, 0)
+	w.strain = max(own.Jitter, strains[(len(strains)-1)/2])
 	if w.beacon = usualBeacon; stalled.Len() >= waryOf && w.allowance < longStall {
 		w.beacon = waryBeacon
 	}
