@@ -45,3 +45,17 @@ Instead the real course is copied out in chunks of 32,768 commands, and the othe
 
 - **Dividing a chunk into groups that share no key** was rejected on paper. With busy keys, a few transfers join most of a chunk into one group. So a call with several keys only makes their shards meet.
 - **Keys that only the other rules use** cannot be foreseen. The chunk is then run again with those keys known, and after three tries on one core. That costs nothing for a change of price, and is exact for any rules.
+
+These are whole runs of the command, on 16 shared cores of a machine that was busy with other work. The archive had a million accounts and 8.0 million commands of the drill's mix, of which 7.4 million calls ran again.
+Each run includes loading, compiling, and comparing and writing 940,000 keys. The last two designs wrote the same file.
+
+| Design | Commit | Seconds | Processor seconds |
+|---|---|--:|--:|
+| Copy each command in `Emit`, and then run the chunk | "Replay an archive under other rules" | 33.2 | 212 |
+| Copy each block on the machine's workers, before its commit | "Copy a replay's commands out on all cores" | 24.3, 23.5 | 207, 210 |
+| And run a chunk while the real course goes on | "Run the other course while the real one goes on" | 21.5, 22.6 | 213, 202 |
+
+That is about 340,000 calls a second, so **the target was not shown.** Earlier runs, while other programs had equal shares of the same cores, took 50 to 72 s, and could not tell the designs apart.
+
+We had guessed that the other course would be the cost. In a profile of the first design it took 31% of the processor time, and the real machine's workers spent 22% waiting for its one accepting goroutine, two fifths of whose time was our copying.
+Running ahead gains less than we hoped, probably because those workers spin while they wait, and so keep the cores. Giving the real course half of the workers is the next thing to try.
