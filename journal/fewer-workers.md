@@ -22,7 +22,8 @@ A rewrite gains nothing here, since its step already cut each batch into halves 
 A fixed grain of 128 would let the lane get busier than it was. The governor slows the sweep once that share passes 0.65, and stretches batches from 0.5.
 So the grain is 128 up to a share of 0.4, and falls to 32 by 0.55. A replica that is short of time behaves as before.
 
-We have not seen this gain in a cluster. In our one drill of it, three voters on crowded cores were over half busy, and took 24.8 µs a command with it, 25.1 without it and 25.1 on one worker.
+On a separate machine of 32 cores, whose host was taking one to four of them, seven voters at 60,000 a second used 14.4 cores. With a grain of 32 they used about one more, and **the median wait was 0.6 ms shorter.**
+In another drill, three voters on crowded cores were over half busy, and took 24.8 µs a command with it, 25.1 without it and 25.1 on one worker.
 
 ## A stalled worker
 
