@@ -28,3 +28,6 @@ Both builds ran at once on one core of a busy machine, and read their own proces
 | `BenchmarkLoad`, ms | 656, 648, 741 | 636, 627, 697 |
 
 That is 2 to 5% of the state machine, where we had expected 6. It cannot touch the kernel, copying or the rules' own machine code, which are a third of the profile.
+
+**A cluster does not show it.** Seven voters took 60,000 calls a second through a rewrite of a million accounts, on a separate quiet machine of 32 cores, in turns. Guided, they used 13.4, 13.6 and 13.7 cores, and unguided 13.3, 13.6 and 14.0.
+The worst windows were 42, 31 and 30 ms, against 31 each time, and the host took cores around the first. Every answer was right. We keep the profile, since it costs only a release's build, and the state machine is most of the time at saturation, which we did not measure.

@@ -32,3 +32,19 @@ A profile of a gateway that was behind showed two things.
 |---|--:|---|---|
 | Searching the list of AVPs, half of it for repeats | 11% | One pass notes which codes occur twice, and only those are searched for | `BenchmarkTranslation`, two builds sharing a core: 20.2, 20.0 and 22.4 µs, against 18.3, 18.2 and 19.9 |
 | Growing the stack of [a new goroutine for each answer](one-gateways-limit.md) | 14% | Standing helpers take the answers | Not timed. It matters only once 2,048 requests wait |
+
+## In a cluster
+
+Seven voters shared a separate quiet machine of 32 cores, with `rewrite-5m.json` cut to a million accounts and 20 s. The runs took turns. The later commit has other changes too, so this is not the gain of the above alone.
+
+| Three runs | Worst window, ms | p50, ms | Replicas' cores |
+|---|---|---|---|
+| Diameter, at ac087f2e. The host took cores from its first run | 194, 84, 68 | 49, 29, 28 | 16.8, 16.8, 17.0 |
+| Diameter, at adda1050 | **48, 48, 52** | 25, 23, 25 | 15.4, 15.7, 16.1 |
+| The Go client, at adda1050 | 31, 31, 31 | 17, 17, 17 | 13.3, 13.6, 14.0 |
+
+**So Diameter is 17 to 21 ms over the Go client, and misses its target.** It is 7 to 8 ms over in the calm window, and 12 to 14 in that of the price change.
+
+In the worst window, a call spent about 5 ms more in the replicas than the Go client's did: 0.7 in gathering, 1.9 in ordering, 2.0 in waiting for the machine and executing, and 1.0 for the majority.
+Executing still takes twice as long, and busy accounts' calls run one after another. We did not time the gateway's part. Two guesses remain to be tried: that its one connection keeps the pause which replicas ask of each client,
+and that all of a site's Diameter calls go to one voter, which then waits longest when it compiles or sweeps.
