@@ -39,7 +39,7 @@ Voters now report that longest wait. The governor remembers it from before the s
 It stops at 110,000 records a second, which by our estimate ends 5 million in about 40 s, and below which we saw no gain. Only the earlier rules, for real queues, go lower. Under load a sweep also starts at a quarter of its earlier pace.
 **So on a full machine a rewrite takes up to 40 s, and not 14.** The waits come first. At full size it may take four minutes, and nothing ran at that size.
 
-**Our first settings lost** ("Pace the sweep by what it adds to the longest waits"). They allowed a whole millisecond, and the compilations had raised the remembered wait from 2.5 to 3.5 ms. The sweep kept its usual pace.
+**Our first settings lost** (0466aad7f). They allowed a whole millisecond, and the compilations had raised the remembered wait from 2.5 to 3.5 ms. The sweep kept its usual pace.
 
 | With those settings | Windows, ms | Rewrite, s | Stolen, s |
 |---|---|--:|--:|
@@ -53,7 +53,7 @@ We did not find why the second of the activation had 60 to 80 ms in both.
 A replica asked for a gap whenever it got over 2,500 messages a second for each core, even with time to spare. A prototype without that gained 5 ms on three voters. It judged by the processor time in use, which compiling and sweeping raise too.
 We judge by the answers: a gap may grow only while they take 5 ms longer than at the best times of the last minute, or take 80 ms.
 
-**Our first mark, of 15 ms, lost** ("Ask clients for a gap only while answers queue"). At twice the rate, with the cores full and the rule changed every two seconds:
+**Our first mark, of 15 ms, lost** (033f92fa5). At twice the rate, with the cores full and the rule changed every two seconds:
 
 | Median of six to eleven seconds | The old rule | From 15 ms |
 |---|--:|--:|
@@ -68,9 +68,10 @@ An overload still gets its gap: offered 400,000 commands a second, the cluster a
 A calm replica allocates about 600 bytes a command, in many places, and collects every 10 to 15 s. A compilation allocates some 200 MB, of which 60 are the interpreter's code, which every collection then scans.
 Go began each collection within 2% of its limit, so goroutines that allocated, the loop among them, did 20 to 58 ms of the marking.
 
-A replica now collects at the same size as before, but by its own call, with Go's limit further off. In the one such collection that we traced, that help fell to 1 ms.
-It also waits until up to 3 s after a compilation. [Putting it off](the-first-window.md) lost before, when all voters then collected at once, and fresh pages slowed the compiler. A price change now took 0.9 s, and 1.6 in a first run, as before.
-The gain in a window is too small for us to show: `GOGC=3000` gained nothing either.
+**Starting them ourselves lost** (0fa0fb5c1), and is removed. A replica collected at the same size, but by its own call, with Go's limit further off, and not until up to 3 s after a compilation.
+In three such collections on a busy machine, those goroutines still did 1, 32 and 90 ms of the marking. The wait also moved the collections into the sweep's first seconds, which are the worst.
+Both runs with the slow activation had this change, so it is a suspect there. [Putting them off](the-first-window.md) had lost before, and `GOGC=3000` gained nothing either.
+What is left to try is a smaller heap: not making the interpreter's code until a call needs it.
 
 ## What we left
 

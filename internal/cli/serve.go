@@ -86,8 +86,10 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 	if err := durable.OS.Adopt(config.Data); err != nil {
 		return err
 	}
+	// The state lies outside the heap, so a roomy one costs little memory, and
+	// spares commands most collections.
 	if os.Getenv("GOGC") == "" {
-		go node.Collect(ctx)
+		debug.SetGCPercent(300)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(max(status.HeapOf(size.Memory()), min(512<<20, size.Memory()/2))) // the rest is the state's
