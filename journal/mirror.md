@@ -28,13 +28,28 @@ Recording each step inside the machine would have saved that, but made every rep
 | Design | Result |
 |---|---|
 | Lanes by key, each with its own position, for everything | The prototype's plan. Totals would have needed the follower's own sums, and a rewrite would have put five million upserts ahead of the history. Not built |
-| One connection for history, movements and totals; the entries apart | Commit "Mirror the archive to PostgreSQL, with one connection for the history". We guessed that it would do, from the 276,000 above. With four JSON columns and an index in random order, a row took 15 µs, so it could just hold 60,000 a second |
+| One connection for history, movements and totals; the entries apart | Commit 917e2e922. We guessed that it would do, from the 276,000 above. With four JSON columns and an index in random order, a row took 15 µs, so it could just hold 60,000 a second |
 | The same, but several connections commit the history just before the position moves | Chosen. Rows beyond the position are deleted at the next start, so the lanes need no positions, and no division by key |
 
 Both caught up on one archive of a million accounts, 1.8 million calls and a rewrite, on 8 cores of a busy machine, once each. The history took 47 s and 33 s, and the busiest connection 40 s and 11 s of processor time. The second was bound by those cores.
 
 **The entries are a set of keys, and not a stream.** The replay notes which keys change, and reads their latest values when the database has room. A slow database thus gets fewer writes, and the memory is bounded by the number of keys.
 Keys that the sweep changed wait behind those that were called. A second position says from where a restart must replay to find them again.
+
+## How it keeps up
+
+`BenchmarkMirror`: five million accounts, 60,000 calls a second, new prices and then a rewrite. The drill, one voter, the archiver, the mirror and PostgreSQL shared 16 cores, with the database in memory.
+
+| Run | Lag of the history: median, and most | Of the entries, at most | Last 50 charges, p99 | Memory |
+|---|--:|--:|--:|--:|
+| Compilers took a share of those cores, and it was still catching up on the opening of the accounts | 6.2 s, 11.6 s | 110 s | 8.2 ms | 4.3 GiB |
+| The cores to itself | 1.2 s, 4.0 s | 128 s | 4.7 ms | 4.5 GiB |
+| Again | 2.1 s, 4.8 s | 102 s | 6.2 ms | 4.4 GiB |
+| Again | 1.3 s, 4.7 s | 112 s | 5.8 ms | 4.5 GiB |
+
+So it meets 5 s with little to spare when everything shares one machine. An entry costs PostgreSQL 27 µs, twice a row of history. Holding the swept ones back while the history lags would be the next step, and then COPY's binary form.
+
+With a million accounts and the tables locked for 40 s, the mirror's memory stayed at 1.3 GB.
 
 ## Keeping the sums right
 

@@ -191,8 +191,8 @@ func BenchmarkMirror(t *testing.B) {
 		var upgraded bool // The drill first opens its accounts, far faster than any caller would. The mirror has until the first upgrade to catch up.
 		b.check(b.query(`SELECT m.index, extract(epoch FROM clock_timestamp() - m.time), coalesce(extract(epoch FROM clock_timestamp() - e.time), 0), version > 1
 			FROM mirror m, mirror_entries e`, &s.index, &s.lag, &s.entryLag, &upgraded))
-		if upgraded {
-			samples = append(samples, s)
+		if samples = append(samples, s); !upgraded { // The last few stay, since the upgrade may be what holds it up.
+			samples = samples[max(len(samples)-50, 0):]
 		}
 	}
 	b.check(<-b.drilled)
