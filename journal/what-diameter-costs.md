@@ -43,8 +43,8 @@ Seven voters shared a separate quiet machine of 32 cores, with `rewrite-5m.json`
 | Diameter, at adda1050 | **48, 48, 52** | 25, 23, 25 | 15.4, 15.7, 16.1 |
 | The Go client, at adda1050 | 31, 31, 31 | 17, 17, 17 | 13.3, 13.6, 14.0 |
 
-**So Diameter is 17 to 21 ms over the Go client, and misses its target.** It is 7 to 8 ms over in the calm window, and 12 to 14 in that of the price change.
+**So Diameter is 17 to 21 ms over the Go client, and misses its target.** It is 7 to 8 ms over in the calm window, and 9 to 14 in that of the price change.
 
-In the worst window, a call spent about 5 ms more in the replicas than the Go client's did: 0.7 in gathering, 1.9 in ordering, 2.0 in waiting for the machine and executing, and 1.0 for the majority.
+In the worst window, a call spent 5 to 6 ms more in the replicas than the Go client's did: 0.7 in gathering, 1.9 in ordering, 2.0 in waiting for the machine and executing, and 1.0 for the majority.
 Executing still takes twice as long, and busy accounts' calls run one after another. We did not time the gateway's part. Two guesses remain to be tried: that its one connection keeps the pause which replicas ask of each client,
 and that all of a site's Diameter calls go to one voter, which then waits longest when it compiles or sweeps.
