@@ -1,31 +1,26 @@
-# Polling the clients
+# Polling the sockets
 
 ## The problem
 
 Seven replicas took 14 cores for 60,000 commands a second, from 1,000 clients. A profile put 18 of a command's 29 µs outside the state machine.
-Nearly every command travels alone. Go's runtime woke a thread to read it, and another to write its answer, and each wake had one more thread spin for a while.
+Nearly every command travels alone. Go's runtime wakes a thread to read it, and another to write its answer.
 
-The least that such a command needs is one read and one write. Neither needs a wake of its own: a call cannot leave before the next parcel, and answers come a batch at a time.
-We wanted 0.55 times the cores from all changes together, with no longer waits. **This one gives a small part of that.**
+Neither needs a wake of its own: a call cannot leave before the next parcel, and answers come a batch at a time.
+We wanted 0.55 times the cores from all changes together, with no longer waits. **We built two pollers, and kept neither.** One saved 15% and lengthened every wait. The other saved about 3%.
 
-## What we kept
+## What both had
 
-**One poller reads the framed connections, in rounds.** It takes their descriptors away from Go's runtime, and keeps them in an epoll set of its own. While calls come faster than parcels leave, it rests until the next parcel is due, or at the leader the next batch.
-Otherwise the first byte begins a round, so a lone call waits for nothing, and an idle poller never runs.
+**A poller read the framed connections in rounds,** from an epoll set of its own. While calls came faster than parcels left, it rested until the next parcel was due, or at the leader the next batch.
+Otherwise the first byte began a round, so a lone call waited for nothing. The loop's alarm was a timer of the kernel.
 
-**Readers and writers are coroutines.** They keep their blocking code, which gRPC's streams share. A round runs the readers, and whoever takes a turn of the loop then runs the writers that it gave answers to. Beyond twelve, more goroutines share them.
+**Readers and writers were coroutines,** and kept their blocking code. A round ran the readers, and whoever took a turn of the loop then ran the writers that it had given answers to.
+A coroutine left for its own goroutine before any other wait or long work, so the callers' shares and time slices held. A spool lay beneath TLS, which may write as it reads.
 
-**A coroutine leaves for its own goroutine before any other wait, and before long work:** a full socket, a full line, a name's debt or spent time slice, a description, or more than 4 KiB or 64 calls.
-After half a millisecond a host sends all its remaining guests away too. So an overload or a flood is handled as it was, under the same shares.
-TLS writes as it reads, when a peer asks for a new key, and would then wait behind a blocked writer. So the spool that lay beneath the voters' TLS now lies beneath the clients' too.
+## The runs
 
-**The loop's alarm is a timer of the kernel.** Go's timers are up to a millisecond late in a process that gets few packets, which this one now does. A parcel that leaves a little late no longer puts off the next.
+All are of seven voters at 60,000 commands a second, with 300,000 accounts and no upgrade, on a separate quiet machine of 32 cores. The variants took turns.
 
-A round that is held up, as by a turn that waits for a disk, reads nothing. Calls without a deadline are then refused as they are after a stall, since their age is unknown.
-
-## What was measured
-
-All runs are of seven voters at 60,000 commands a second for 15 s, with 300,000 accounts and no upgrade, on a separate quiet machine of 32 cores. The variants took turns.
+**The first poller also read the voters' links** (4b62e2dd, "Read clients and voters in the rounds of one poller"). These runs took 15 s, and were made before it was rebased.
 
 | | All replicas' cores | p50, ms | p99, ms |
 |---|--:|--:|--:|
@@ -34,14 +29,34 @@ All runs are of seven voters at 60,000 commands a second for 15 s, with 300,000 
 | And voters read at most every 0.5 ms | 12.2, 11.6, 12.0 | 18.0, 17.6, 17.8 | 30.8, 30.5, 30.6 |
 | And at most every 1 ms | 11.7, 11.2, 11.1 | 19.3, 18.6, 18.5 | 32.9, 31.3, 31.4 |
 
-## What lost
+We believe that the added millisecond had three causes, which we did not measure apart. A packet queued behind the clients' system calls. One goroutine wrote all of a batch's answers. And each gap between parcels or batches grew by the time that the reading took.
 
-**Reading the voters' links in the same rounds** (4b62e2dd, "Read clients and voters in the rounds of one poller") added over a millisecond to every wait.
-We believe that it had three causes, which we did not measure apart. A packet queued behind the clients' system calls. One goroutine wrote all of a batch's answers. And each gap between parcels or batches grew by the time that the reading took.
+**The second read only clients,** and shared them among goroutines, twelve to each (442cd97b). These runs took 10 s. In the first of each of the first two rows, the host took away about a core.
 
-**Resting those links** saved nothing at half a millisecond, since a busy poller already finds several packets in a round. At a whole one it saved 6%, and cost another 1.3 ms. The waits come first.
+| | All replicas' cores | p50, ms | p99, ms |
+|---|--:|--:|--:|
+| Before (fc16cbaa) | 13.8, 12.5, 12.8 | 19.8, 16.8, 16.8 | 44.0, 29.8, 29.4 |
+| Clients alone | 13.1, 12.3, 12.4 | 19.3, 17.0, 17.0 | 36.0, 29.4, 29.6 |
+| With 32 to a goroutine | 12.7, 12.7, 11.9 | 17.6, 17.4, 17.1 | 30.4, 30.1, 29.8 |
+
+We also ran the second on cores that other work crowded, at 18,000 to 30,000 commands a second. Those runs are very noisy. Each pair is the p50 in ms, before and with the poller.
+
+| Voters | Pairs |
+|---|---|
+| Three | 212/244, 107/159, 34/94, 35/343, 32/117, 26/106, 26/27, 16/20, 18.2/18.0, 21/30, 20.5/20.7, 20/23, 17/20 |
+| Seven | 265/147, 36/33, 42/37, 74/42 |
+
+With three it was worse in twelve pairs of thirteen. We suspect that all of a replica's callers wait whenever the one polling thread does, but did not trace it.
+
+## Why neither stayed
+
+The waits come first, so the first lost. The second took about 750 lines, and a rule that a stream's code must say so before it waits, for a gain hardly outside the noise.
+
+One small part stayed: a parcel that leaves a little late no longer puts off the next. We did not measure that by itself.
 
 ## Wrong guesses
 
+- **That the number of wakes is the cost.** The clients cause about two thirds of them, by our count, and the voters' packets the rest. Yet nearly all of the gain came with the voters' links.
+  We suspect that one thread which does everything keeps the loop's state in one core's cache, and that packets which queue share a turn.
 - **That a client's system call takes a few microseconds.** On a virtual machine a write takes about 20, since it also delivers the packet and wakes the reader. Seventeen in a row are a visible part of a wait.
-- **That the voters' packets must be on a beat too.** An earlier prototype suggested that, with a fixed beat of a millisecond.
+- **That the log, the reports or allocation hold an easy gain.** In a profile of seven voters at 30,000 a second, saving the log took 3%, and parsing reports 1%. The rest of the loop's time is spread thinly.

@@ -144,7 +144,7 @@ func serveOnce(ctx context.Context, host, monitor string, config node.Config) er
 	defer n.Close()
 	s := server.New(server.Config{
 		Backend: n, Advice: n.Advice(), Recovery: n, Rehearser: n, Credentials: config.Credentials, Revocations: n.Revocations(), Book: n.Book(),
-		Log: config.Log, Metrics: n.Metrics(), Poller: n.Poller(),
+		Log: config.Log, Metrics: n.Metrics(),
 	})
 	defer s.Stop()
 	failed := make(chan error, 2)

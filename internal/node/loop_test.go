@@ -13,7 +13,6 @@ func TestAPanicInTheLoopEndsTheProcess(t *testing.T) {
 	if os.Getenv(child) != "" {
 		n := &Node{turns: newTurns(), stopped: make(chan struct{}), world: &world{}}
 		n.events = newQueue[func()](n.turns.wake)
-		n.startPolling()
 		n.events.put(func() { panic(planted) })
 		n.keepTurning()
 	}

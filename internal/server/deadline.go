@@ -41,7 +41,7 @@ func (s *Server) date(from *conn, c *api.Command) *api.Refusal {
 		return nil
 	}
 	now := s.backend.Now() // first, so that a stall after the check cannot move it
-	if c.Sequence == 0 && (from.heldBack.Load() || s.stalls.Since(from.openedAt) || from.polled && s.poller.HeldUpSince(from.openedAt)) {
+	if c.Sequence == 0 && (from.heldBack.Load() || s.stalls.Since(from.openedAt)) {
 		from.farewell.Do(func() { time.AfterFunc(farewellWithin, func() { from.raw.Close() }) })
 		return undatable
 	}

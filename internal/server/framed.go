@@ -13,9 +13,6 @@ import (
 // farewellWithin is how long a client has to read a framed connection's last messages, and hang up.
 const farewellWithin = time.Second
 
-// spooledBytes is the most that a spool holds for a client, since no budget counts it.
-const spooledBytes = 32 << 10
-
 // serveFramed serves a connection that is one stream, in the framed protocol. It returns when that has ended.
 func (s *Server) serveFramed(c *conn) {
 	s.servingDirectly.RLock()
@@ -26,9 +23,7 @@ func (s *Server) serveFramed(c *conn) {
 	ctx, hungUp := context.WithCancel(context.WithValue(context.Background(), connKey{}, c))
 	defer hungUp()
 
-	c.spool.Gather()
-	writer := s.poller.NewTask()
-	out := framed.NewWriter(c.spool.Writer(c.plain, spooledBytes, writer))
+	out := framed.NewWriter(c.plain)
 	refusal := s.permit(c, rpcNeed(api.Rulebook_Stream_FullMethodName), framed.Protocol)
 	if refusal != nil {
 		go func() {
@@ -36,14 +31,12 @@ func (s *Server) serveFramed(c *conn) {
 			io.Copy(io.Discard, c.plain)
 		}()
 	} else {
-		st, in := s.newStream(ctx, c, writer), framed.NewReader(c.plain, api.MaxMessageBytes)
+		st, in := s.newStream(ctx, c), framed.NewReader(c.plain, api.MaxMessageBytes)
 		in.Hold = c.account.Hold
-		st.reading = s.poller.Adopt(c.toll.Conn)
-		c.polled = st.reading != nil
-		st.reading.Go(func() {
+		go func() {
 			defer hungUp()
 			in.Each(st.takeEncoded)
-		})
+		}()
 		refusal = api.RefusalOf(st.answer(func(m *api.Answers) error { return out.Send(m) }))
 	}
 	if refusal != nil {
@@ -56,8 +49,5 @@ func (s *Server) serveFramed(c *conn) {
 
 // takeEncoded is take, for a message that gRPC has not decoded. Once the stream is ending, it only discards them.
 func (st *stream) takeEncoded(message []byte) error {
-	if len(message) > guestBytes {
-		st.reading.Leave()
-	}
 	return framed.DecodeCommands(message, api.MaxMessageCommands+1, func(m *api.Commands) { st.take(m) })
 }

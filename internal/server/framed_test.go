@@ -145,7 +145,6 @@ func FuzzFramed(f *testing.F) {
 	})
 }
 
-// One goroutine writes both callers' answers, until it meets the full socket.
 func TestAFramedCallerThatReadsNothingHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, true, "a")

@@ -52,8 +52,9 @@ func (w *writer) tellRequirements() {
 	if w.required != nil && w.required.Err() == nil {
 		return
 	}
+	wake := w.wake
 	w.required = w.requirements.watch()
-	w.unwatchRequired = context.AfterFunc(w.required, w.writing.Wake)
+	w.unwatchRequired = context.AfterFunc(w.required, func() { signal(wake) })
 	catalog := w.backend.Catalog()
 	if catalog == nil || len(w.described) == 0 || slices.Contains(w.described, catalog.Active().Number) || !w.serving.Load() {
 		return

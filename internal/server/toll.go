@@ -64,9 +64,6 @@ func (t *tolled) addFrame(kind http2.FrameType) {
 func (t *tolled) Read(b []byte) (int, error) {
 	if time.Duration(t.due.Load()) >= leastPayment {
 		began, debt := time.Now(), t.settle()
-		if debt > 0 {
-			t.Reader().Leave()
-		}
 		if debt < mostOwed && wait(t.of.untilCut, debt) {
 			t.reading.fallBehind(t.of, began)
 			debt = t.settle() // those before it may have hung up on their calls meanwhile
@@ -81,7 +78,6 @@ func (t *tolled) Read(b []byte) (int, error) {
 	t.add(time.Duration(n) * byteToll)
 	if slice := t.of.pace.slice; !slice.use(n) {
 		defer t.reading.fallBehind(t.of, time.Now())
-		t.Reader().Leave()
 		slice.await(n)
 	}
 	return n, err

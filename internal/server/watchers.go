@@ -50,6 +50,6 @@ func (st *stream) warn(voter string) {
 	defer st.mu.Unlock()
 	if !slices.Contains(st.still, voter) {
 		st.still = append(st.still, voter)
-		st.writing.Wake()
+		signal(st.wake)
 	}
 }

@@ -3,19 +3,14 @@
 // Package net announces each system call as one that may block. In a process that was idle, that wakes the
 // runtime's monitor thread, which then polls every 20 µs. It costs more than the call itself, and for nothing,
 // since these sockets never block: a goroutine that must wait does so in the runtime's poller, as usual.
-//
-// A replica goes further, and gives its Go clients' sockets to a Poller of its own.
 package socket
 
 import (
-	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
-	"time"
 )
 
 // Conn is a connection with cheaper reads and writes. Deadlines and Close work as they did.
@@ -23,9 +18,6 @@ type Conn struct {
 	net.Conn
 	raw     syscall.RawConn // nil unless the connection is plain TCP
 	in, out transfer
-
-	changing sync.Mutex
-	adopted  atomic.Pointer[adopted] // once it is set, the connection above has only its addresses
 }
 
 // transfer is the read, or the write, that is under way.
@@ -52,7 +44,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if c.raw == nil || len(p) == 0 {
 		return c.Conn.Read(p)
 	}
-	n, err := c.run("read", &c.in, p, true)
+	n, err := c.run("read", &c.in, c.raw.Read, p, true)
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -63,7 +55,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if c.raw == nil {
 		return c.Conn.Write(p)
 	}
-	return c.run("write", &c.out, p, true)
+	return c.run("write", &c.out, c.raw.Write, p, true)
 }
 
 // Offer writes as much as the kernel takes at once, which may be nothing. It waits only for a Write that is under way.
@@ -71,90 +63,30 @@ func (c *Conn) Offer(p []byte) (int, error) {
 	if c.raw == nil {
 		return 0, nil
 	}
-	return c.run("write", &c.out, p, false)
+	return c.run("write", &c.out, c.raw.Write, p, false)
 }
 
 // CloseWrite ends the sending half, if the connection has halves.
 func (c *Conn) CloseWrite() error {
-	if a := c.adopted.Load(); a != nil {
-		return a.control(func(fd int) error { return syscall.Shutdown(fd, syscall.SHUT_WR) })
-	}
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return half.CloseWrite()
 	}
 	return nil
 }
 
-// Close may be called at any time, from any goroutine.
-func (c *Conn) Close() error {
-	c.changing.Lock()
-	defer c.changing.Unlock()
-	if a := c.adopted.Load(); a != nil {
-		return a.close()
-	}
-	return c.Conn.Close()
-}
-
-// SetDeadline is part of net.Conn.
-func (c *Conn) SetDeadline(at time.Time) error {
-	return errors.Join(c.SetReadDeadline(at), c.SetWriteDeadline(at))
-}
-
-// SetReadDeadline is part of net.Conn.
-func (c *Conn) SetReadDeadline(at time.Time) error {
-	if a := c.adopted.Load(); a != nil {
-		a.readBy.set(at, a.reader.Wake)
-		return nil
-	}
-	return c.Conn.SetReadDeadline(at)
-}
-
-// SetWriteDeadline is part of net.Conn.
-func (c *Conn) SetWriteDeadline(at time.Time) error {
-	if a := c.adopted.Load(); a != nil {
-		a.writeBy.set(at, a.wakeWriter)
-		return nil
-	}
-	return c.Conn.SetWriteDeadline(at)
-}
-
-// Reader returns the task that reads an adopted connection, or nil.
-func (c *Conn) Reader() *Task {
-	if a := c.adopted.Load(); a != nil {
-		return a.reader
-	}
-	return nil
-}
-
-func (c *Conn) run(op string, t *transfer, p []byte, patient bool) (int, error) {
+func (c *Conn) run(op string, t *transfer, poll func(func(uintptr) bool) error, p []byte, patient bool) (int, error) {
 	t.Lock()
 	defer t.Unlock()
 	t.data, t.done, t.errno, t.patient = p, 0, 0, patient
-	err := c.poll(t)
+	err := poll(t.step)
 	t.data = nil
 	if failure, ok := err.(*net.OpError); ok {
-		err = failure.Err
+		failure.Op = op
 	}
 	if t.errno != 0 {
-		err = os.NewSyscallError(op, t.errno)
-	}
-	if err != nil {
-		err = &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
+		err = &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(op, t.errno)}
 	}
 	return t.done, err
-}
-
-// poll repeats a transfer's step until that has finished.
-func (c *Conn) poll(t *transfer) error {
-	switch a, reading := c.adopted.Load(), t == &c.in; {
-	case a != nil && reading:
-		return a.read(t)
-	case a != nil:
-		return a.write(t)
-	case reading:
-		return c.raw.Read(t.step)
-	}
-	return c.raw.Write(t.step)
 }
 
 // mostAtOnce keeps a call short, since the collector cannot stop a thread that is in one.

@@ -71,7 +71,7 @@ func (o *outbox) writeDirectly() (finished bool) {
 	clear(o.waiting.frames)
 	o.waiting, o.bytes = queue{frames: o.waiting.frames[:0]}, 0
 	if _, o.failed = o.lent.Write(o.direct); o.failed == nil {
-		finished, o.failed = o.lent.spool.Push()
+		finished, o.failed = o.lent.spool.offer()
 	}
 	return finished
 }
@@ -128,10 +128,11 @@ func (q queue) writeTo(w *bufio.Writer) {
 	}
 }
 
-// newWriter readies a connection for outbox.write. Call it before the connection is read.
+// newWriter readies a connection for outbox.write. Call it before the connection is read, or TLS could be
+// in a write of its own that blocks, and would hold up the senders.
 func newWriter(c *conn, size int) *bufio.Writer {
-	c.spool.Gather()
-	return bufio.NewWriterSize(c.spool.Writer(c, bufferSize, nil), size)
+	c.spool.gathering.Store(true)
+	return bufio.NewWriterSize(drainingWriter{c}, size)
 }
 
 // write is the connection's writer. It sends everything that is waiting at once, and waits for nothing more.
@@ -142,7 +143,7 @@ func (o *outbox) write(ctx context.Context, c *conn, w *bufio.Writer) (err error
 		if err := w.Flush(); err != nil {
 			return err
 		}
-		if err := c.spool.Drain(); err != nil { // of what a sender left
+		if err := c.spool.drain(); err != nil { // of what a sender left
 			return err
 		}
 		if q, lent, err = o.take(q, c); err != nil {

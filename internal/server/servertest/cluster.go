@@ -123,7 +123,7 @@ func start(t testing.TB, level int, secure bool, memory map[string]int64, sites 
 			Memory: memory[r.Name],
 		})
 		must(t, err)
-		r.Server = server.New(server.Config{Backend: r.Node, Poller: r.Node.Poller(), Advice: r.Node.Advice(), Recovery: r.Node, Rehearser: r.Node, Credentials: credentials, Revocations: r.Node.Revocations(), Log: log})
+		r.Server = server.New(server.Config{Backend: r.Node, Advice: r.Node.Advice(), Recovery: r.Node, Rehearser: r.Node, Credentials: credentials, Revocations: r.Node.Revocations(), Log: log})
 		go r.Server.Serve(clients[i])
 		t.Cleanup(r.Stop)
 	}
@@ -174,7 +174,6 @@ func (c *Cluster) Frugal(t testing.TB, r *Replica, budget int64) string {
 // Beside starts a second server with a replica's credentials, and returns its address.
 func (c *Cluster) Beside(t testing.TB, r *Replica, config server.Config) string {
 	config.Credentials, config.Log = c.Credentials(t, r.Name), slog.New(slog.DiscardHandler)
-	config.Poller = r.Node.Poller()
 	s := server.New(config)
 	listener := listen(t)
 	go s.Serve(listener)

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package socket
-
-func openKernel() kernel { return newTimerOnly() }
