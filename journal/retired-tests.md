@@ -34,3 +34,6 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestARestartStaysShortWhereverTheTurnsFall`, `TestTurnsStayApartWhileVotersDisagreeOnThePeriod` | Turns [no longer come from the clock](when-to-snapshot.md). `TestARestartStaysShortWhereverABurstFalls` and `TestAtMostTwoVotersWriteAtOnce` check the same of the new ones |
 | `TestOnlyAStateThatRestartsQuicklyYieldsToASweep`, `TestEveryOtherSnapshotYieldsToASweepUnlessARestartWouldBeLong` | A sweep now doubles only the limit of age. `TestThePeriodFollowsTheStateAndTheTraffic` has the cases for a restart, and `TestEveryOtherSnapshotYieldsToASweepUnlessTheLogIsLong` counts the snapshots by the same bounds |
 | `TestManyConnectionsAreReadWholeAndInOrder`, `TestAConnectionThatReadsNothingHoldsUpNoOther`, `TestARestingPollerReadsNothingButKeepsItsAlarm`, `TestAnAdoptedConnectionFailsAsInPackageNet`, `TestAClosedPollerServesWhatItHasAndAdoptsNoMore`, `TestWithoutEpollThereIsStillAnAlarm`, `TestALongRoundIsRemembered`, `TestAGuestThatLeavesFreesItsHost`, `TestATaskMissesNoWake`, `TestASpoolNeverWaitsAndHoldsOnlySoMuch` | They tested [a poller that lost](polling-the-clients.md), and went with it. `TestAFramedCallerThatReadsNothingHoldsUpNoOther` keeps the one case that a caller can see |
+| `TestACollectionComesEarlyButNotDuringACompilation` | It tested [collections that a replica started itself](what-callers-leave.md#collections), which lost, and went with them |
+| `TestAKeyThatWouldHaveHadAnotherServiceIsInDoubtAndSoAreItsPartners` | Doubt now spreads only where a call would have differed: `TestAKeyThatWouldHaveHadAnotherServiceIsInDoubtAndSoIsOneThatItWouldHavePaidOtherwise` |
+| `TestTheBusierAMachineIsTheLessAReplayGainsOnIt` | A replay is now reckoned from the workers: `TestAReplayGainsOnlyByTheWorkersThatCallsLeftIdle` |
