@@ -51,11 +51,21 @@ Each run includes loading, compiling, and comparing and writing 940,000 keys. Th
 
 | Design | Commit | Seconds | Processor seconds |
 |---|---|--:|--:|
-| Copy each command in `Emit`, and then run the chunk | "Replay an archive under other rules" | 33.2 | 212 |
-| Copy each block on the machine's workers, before its commit | "Copy a replay's commands out on all cores" | 24.3, 23.5 | 207, 210 |
-| And run a chunk while the real course goes on | "Run the other course while the real one goes on" | 21.5, 22.6 | 213, 202 |
+| Copy each command in `Emit`, and then run the chunk | 744d92f2c | 33.2 | 212 |
+| Copy each block on the machine's workers, before its commit | c37ca1430 | 24.3, 23.5 | 207, 210 |
+| And run a chunk while the real course goes on | 98f6e8e74 | 21.5, 22.6 | 213, 202 |
 
-That is about 340,000 calls a second, so **the target was not shown.** Earlier runs, while other programs had equal shares of the same cores, took 50 to 72 s, and could not tell the designs apart.
+Earlier runs, while other programs had equal shares of the same cores, took 50 to 72 s, and could not tell the designs apart.
+
+The same traffic on 16 cores of a separate quiet machine of 32, taken in turn:
+
+| Design | Seconds | Calls a second, in the slowest run |
+|---|--:|--:|
+| Without running ahead | 14.7, 14.2, 14.7 | 504,000 |
+| **With it** | 13.6, 12.9, 12.8 | 547,000 |
+| With it, and 8 workers for the real course | 14.3, 14.3, 13.9 | 517,000 |
+
+The first design was not run there, and nor was a forecast, which also counts the totals around every call.
 
 We had guessed that the other course would be the cost. In a profile of the first design it took 31% of the processor time, and the real machine's workers spent 22% waiting for its one accepting goroutine, two fifths of whose time was our copying.
-Running ahead gains less than we hoped, probably because those workers spin while they wait, and so keep the cores. Giving the real course half of the workers is the next thing to try.
+Running ahead gains less than we hoped, about a tenth. We blamed those workers, which spin while they wait, and halved them by changing one constant. That saved a tenth of the processor time, but was slower. What is left is mostly the real course, and a few seconds to load, compile and write.
