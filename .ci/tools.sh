@@ -29,7 +29,7 @@ declare -A packages_for=(
 
 # client_packages build, install and lint the generated clients. Most bring no command, so they are looked up by name.
 client_packages=(
-	checkstyle default-jdk-headless libmaven-compiler-plugin-java libmaven-jar-plugin-java maven
+	checkstyle default-jdk-headless junit5 libmaven-compiler-plugin-java libmaven-jar-plugin-java maven
 	python3-pip python3-pycodestyle python3-setuptools python3-wheel
 )
 
