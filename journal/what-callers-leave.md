@@ -1,7 +1,7 @@
 # What callers leave: the sweep, the gap and the collector
 
 **The problem.** The worst window of `rewrite-5m.json` should have a p99 of 30 ms, and at most 1.15 times its control's. It had 36 to 45.
-**That target is still missed,** and no run of the final settings was made. This entry says what we learnt, and what we changed for it.
+**That target is still missed,** at [32 to 33 ms](#the-final-settings-measured). This entry says what we learnt, and what we changed for it.
 
 The runs had seven voters and 5 million accounts, on a separate machine of 32 cores, and were cut to 25 to 35 s. Every answer was right.
 That machine's host often took cores away, which decided more than any change did. The first run on a fresh machine was the worst both times, perhaps because its memory had never been touched.
@@ -91,3 +91,17 @@ Each costs as much processor time as 70,000 records a second of a sweep, so neit
 - **Instances** were already made ahead.
 
 What limits the number on one machine is its cores: seven replicas and the drill use about two thirds of them before any rewrite.
+
+## The final settings, measured
+
+Three runs each took turns, cut to 30 s, with the price change at 6 s and the rewrite at 12 s. The host took 4 s or less, except where it says. Every answer was right, and there was no election.
+
+| | Worst window, ms | Replicas' cores | Rewrite, s |
+|---|--:|--:|--:|
+| ac087f2e, nine runs | 68 and 42 (75 and 21 s stolen), 36, 35, 35, 35, 33, 35, 36 | 16.9 to 17.1 | 14 to 16 |
+| The final settings | 33, 32, 33 | 16.2, 16.1, 15.9 | 17, 17, 17 |
+| With three more threads for Go's scheduler | 33, 34, 33 | 16.7, 16.7, 16.5 | 19, 18, 19 |
+| With the sweep slowing only to 275,000 records a second | 31, 34, 32 | 15.9, 16.0, 15.9 | 16, 17, 16 |
+
+The floor was 23 to 26. The load ended just before most of those rewrites did. So the estimate of 40 s above holds only for a host that takes cores away, and the slow activations did not recur.
+We had guessed that readers wait for a thread while the sweep's workers hold all four. Spare threads only cost processor time. Neither trial was kept, and each was one line.

@@ -147,6 +147,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An empty `Idempotency-Key` counted as none](empty-header-is-no-key.md)
 - [`call --key ''` ran with no key](empty-key-is-no-key.md)
 - [A voter on an empty disk never joined across a cut link](empty-voter-never-joins-across-a-cut-link.md)
+- [A request to S3 that had ended could read the body of its next try](ended-request-reads-the-next-ones-body.md)
 - [`enrol` and `provision` ran out of memory on busy pooled accounts](enrol-runs-out-of-memory.md)
 - [An event in two units paid for only one](event-in-two-units-pays-for-only-one.md)
 - [With the quota overdrawn, a call's event was published before the timers that it saw](event-is-published-before-the-step-that-it-follows.md)

@@ -13,6 +13,7 @@ var (
 	errBadBundles         = errors.New("bad_bundles")
 	errBadReservation     = errors.New("bad_reservation")
 	errUnregisteredIMSI   = errors.New("unregistered_imsi")
+	errBadPast            = errors.New("bad_past")
 	errBadPlan            = errors.New("bad_plan")
 )
 
@@ -57,6 +58,11 @@ func (a *account) checkSound() error {
 		r := &a.Reservations[i]
 		if r.Service < voice || r.Service >= services || min(r.Bundled, r.Held, r.Bought, r.Rate) < 0 || r.Held > most {
 			return errBadReservation
+		}
+	}
+	for i := range a.Past {
+		if p := &a.Past[i]; i > 0 || len(p.Events.Traces)%traceSize != 0 || len(p.Requests.Traces)%traceSize != 0 {
+			return errBadPast
 		}
 	}
 	return nil

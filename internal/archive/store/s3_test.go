@@ -203,3 +203,21 @@ func TestAMachinesRoleNeedsNoSetting(t *testing.T) {
 		t.Errorf("the last place is %#v", all[len(all)-1])
 	}
 }
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestARequestThatHasEndedTakesNoMoreOfItsBody(t *testing.T) {
+	var kept io.Reader
+	content := strings.NewReader("part")
+	request, err := http.NewRequest("PUT", "http://bucket/a", content)
+	must(t, err)
+	impatient{roundTripper(func(r *http.Request) (*http.Response, error) {
+		kept = r.Body
+		return nil, io.ErrClosedPipe
+	}), stallLimit}.RoundTrip(request)
+	if _, err := kept.Read(make([]byte, 2)); err == nil || content.Len() != len("part") {
+		t.Errorf("a late read got %v, and left %d bytes for the next try", err, content.Len())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -20,15 +21,20 @@ func (t impatient) RoundTrip(r *http.Request) (*http.Response, error) {
 	stalled := time.AfterFunc(t.limit, func() { cancel(fmt.Errorf("the server stood still for %v in the midst of a request", t.limit)) })
 	defer stalled.Stop()
 	r = r.WithContext(ctx)
+	body := &sent{ReadCloser: r.Body, stalled: stalled, limit: t.limit}
 	if r.Body != nil && r.Body != http.NoBody {
-		r.Body = sent{r.Body, stalled, t.limit}
+		r.Body = body
+	}
+	end := func() {
+		cancel(nil)
+		body.withdraw()
 	}
 	answer, err := t.RoundTripper.RoundTrip(r)
 	if err != nil {
-		cancel(nil)
+		end()
 		return nil, err
 	}
-	answer.Body = received{answer.Body, stalled, t.limit, cancel}
+	answer.Body = received{answer.Body, stalled, t.limit, end}
 	return answer, nil
 }
 
@@ -37,11 +43,26 @@ type sent struct {
 	io.ReadCloser
 	stalled *time.Timer
 	limit   time.Duration
+
+	mu        sync.Mutex
+	withdrawn bool
 }
 
-func (s sent) Read(p []byte) (int, error) {
+func (s *sent) Read(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.withdrawn {
+		return 0, http.ErrBodyReadAfterClose
+	}
 	s.stalled.Reset(s.limit)
 	return s.ReadCloser.Read(p)
+}
+
+// withdraw ends the reads. Package http may go on reading after a request has ended, while the library rewinds that body for its next try.
+func (s *sent) withdraw() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.withdrawn = true
 }
 
 // received is an answer's body. The time between two reads is the reader's own, and does not count.
@@ -49,7 +70,7 @@ type received struct {
 	io.ReadCloser
 	stalled *time.Timer
 	limit   time.Duration
-	cancel  context.CancelCauseFunc
+	end     func()
 }
 
 func (r received) Read(p []byte) (int, error) {
@@ -59,6 +80,6 @@ func (r received) Read(p []byte) (int, error) {
 }
 
 func (r received) Close() error {
-	defer r.cancel(nil)
+	defer r.end()
 	return r.ReadCloser.Close()
 }
