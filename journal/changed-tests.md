@@ -1297,15 +1297,69 @@ The four voters that roll first now restart from snapshots, so they remember no 
 ## `dated.txtar` drops a note before it expects `too_late`
 
 It required the refusal of a stored call that the account [can now tell from a copy](bugs/live-session-shuts-out-stored-calls.md). It now requires that call to be served, and the same refusal once a note has been dropped.
+**Review:** as strict. Both sides of the new rule are required.
 
 ## `TestToolsH2specFindsNoFault` raced with an early answer
 
 It failed once in 36 runs. h2spec opens a GET without ending it, and then sends a faulty frame on that stream. Since a1cfa00e the server answers such a GET at once and closes the stream, as RFC 9113 allows, so the fault could come too late to be judged.
 The relay now makes a POST of those requests, which the server holds open as it used to hold a GET. All 146 cases still run. Keeping the stream open in the server was tried, but makes a client that never ends its GET wait for the close.
 The relay also reads to the end before it closes, since a reset in place of a close failed another case once in 112 runs. Then 200 runs passed.
+**Review:** as strict. The relay changes one byte of a request, and none of a faulty frame or of an answer. h2spec no longer sees a GET that is left open, which `unusual_http2_test.go` sends.
 
 ## Two simulations that passed by their draws
 
 Moving [the snapshots' turns](when-to-snapshot.md) changed the random delays of every simulation.
 `TestAPassThatTheCeilingPausedGoesOnByItself` read the leader's job as soon as any voter had answered, and crashed if the leader had yet to show it. It now waits for that, within the same time.
 `TestTimersThatTheQuotaRefusesDoNotHoldUpLaterOnes` counted a pause of exactly 10 s from the operator's answer, which may come after the pause has begun. It failed for one seed in twelve before the change. It now counts from the operator's request.
+**Review:** both are as strict. The first keeps its 5 s. The second still forbids any run in the pause, and its last limit now ends a little sooner.
+
+## The tests of the snapshots' schedule
+
+Four went with the schedule that they tested, and [have successors](retired-tests.md). `TestThePeriodFollowsTheStateAndTheTraffic` expects the new periods, in fifteen cases where it had nine.
+**Review:** the two about a sweep are as strict. The two about turns were **weaker.** They had a state of 32 GB, and their successors 0.5 and 10. Neither saturated the machines, or forbade two snapshots of one voter within 70 s.
+`TestALargeStateKeepsItsTurnsAndItsRestartThroughABurst` restores all that. Its limit for a restart is the target of 120 s, where the old test had 90, since the schedule now aims at 110 on purpose. Its worst case has 117 s.
+In saturation, which the old test of restarts did not try either, that model gives 140 to 210 s.
+
+## Stories and tests that met the takeover
+
+| Test | Change | Review |
+|---|---|---|
+| `TestASilentSiteCostsUnder250msInEveryTelling` | It is no longer expected to fail | Stricter. It has the same 400 tellings and limit |
+| `paused-heir-at-another-site` | It forbids a takeover, which had hidden a planted fault | Stricter. A line was added |
+| `vote-for-an-earlier-boot` | It drops suspicions, since a takeover would end the leases that it is about | As strict. Its assertions are unchanged, and its mutant must still be caught. `TestTakeoversInStorms` has restarts with takeovers |
+| `TestLosingABusyLeaderCostsLittle` | New | Seven voters have 100 ms for the leader, and 200 for its site. Three have 200 ms for the leader |
+| `TestHostsThatStallAreHidden` | It came to take one p99 over four tellings, where it had one for each (d40b29b58) | **Weaker,** since the aim is for the worst window. Restored, with the same seeds and limit, and it passes |
+| `TestNoTakeoverIsNeedless` | It came to ignore the first 300 ms of full cores (5bf9fcf7e) | **Weaker,** since cores can fill at once when the replicas compile. Restored, with the same seeds, and it passes |
+
+Those last two pass for their seeds, and not for all. Twelve tellings of the first gave 31 to 49 ms, and once 75. One telling in twenty of the second [has a takeover](taking-over.md#wrong-guesses).
+
+## Five tests of the machine set `Patience: -1`
+
+They count turns, and [taking over from a late worker](fewer-workers.md#a-stalled-worker) adds some whenever the test's own machine is busy.
+**Review:** as strict. They ask what the plan needs, and no count has changed. The comparison with one command at a time also runs with the least patience now, and the storms with all three kinds.
+
+## The governor's and the gap's tests follow their new rules
+
+A sweep [starts more slowly, and a gap needs answers that queue](what-callers-leave.md). So the scenes `4-*.txt` wait for up to 4 s more, `sweepAgainst` begins with a calm spell, and the gap's test has a longer wait.
+**Review:** each requires what it did of the settled pace or gap, and the scenes' figures are still exact. That a sweep is near its pace within a second is no longer required, or true. The new rules have cases of their own.
+
+## The SQLite reports' scripts
+
+They [went with the reports](retired-tests.md). **Review: weaker,** by two cases: an IMSI that changed hands beside money in the gateways' terms, which also checked the feed, and a subscriber who has only received money.
+The mirror's `sims-and-terms.txtar` now has both.
+
+## Smaller changes of release 1.5.0
+
+| Test | Change | Review |
+|---|---|---|
+| `TestARequestThatRunsOutOfFuelIsStillChargedOnce` | Its request came to fit, and was made dearer | As strict. It still requires the reason that only running out gives, and one charge |
+| `console-changes.txtar` | It ignored the status of `rulebook job`, which depends on where the sweep meets a failing key | **Weaker,** since a crash would have passed. It now takes only 0 or 1, and the same output |
+| `story.Follow` | It knows a walk-through by `rulebook dev`, since not all upgrade | A little weaker as a guard against an empty script. Every step is checked as before |
+| Lanterna's twin and upgrade tests | They pass over a job's steps on a refund's note, and a field that 1.4.0 lacks | As strict for all that existed. The twin also checks that each state could be imported |
+| The rehearsal's tests of totals | They expect a new field | Stricter |
+| `TestAKeyThatWouldHaveHadAnotherServiceIsInDoubt…` | Doubt spreads less far | As strict for the new rule. It has a partner that is in doubt, and one that is not |
+| The drill's HTTP callers | They ask once for a new version's types | As strict. Every reply is still decoded and checked |
+| The probation's search, and the upgrade from 1.1.0 | With `-short` they have four seeds, and none. The probation's tests compile their rules | As strict without `-short`, which CI runs too. The race detector sees fewer seeds |
+| The transport's harness, and the client's test of overload | Repeats of a probe are dropped, and dials take turns | As strict. No assertion has changed, and no other frame is dropped |
+| Planted faults, and tests of moved code | They follow the source's new text and names | As strict. Each plants the same fault |
+| The audit, the drill and `trust.txtar` | They pass `--trust caller`, which `init` no longer assumes | As strict. They run as before, and the script also requires the new default |

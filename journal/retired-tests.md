@@ -30,8 +30,8 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestTimersThatWereLeftOutAreNoPass` | Its half for level 4 is gone. The other is `TestTheTimersOfLargeKeysAreAllFollowed` |
 | `TestAFileFromBeforeTheRaiseIsKnownInAnotherSpelling` | It was an open bug. [No program can pass it](bugs/batch-from-before-the-raise-runs-again.md), and no cluster of this release begins such a file |
 | The case "below level 5" of a Kafka test | This release serves no cluster below level 5, and `TestOrderRisesThoughBothTopicsAreLostWhileTimeLags` keeps the same steps for an observer |
-| `reports.txtar`, `reports-of-steps.txtar`, `reports-of-sims-and-terms.txtar`, `reports-with-no-balance.txtar` | They tested two SQLite reports that [the mirror](mirror.md) replaces. `lanterna.txtar` has the statement's cases and the reading of compressed exports, and `TestADrillUnderFaultsEndsWithTheMirrorEqualToTheExport` the total across changes of layout |
-| `TestARestartStaysShortWhereverTheTurnsFall`, `TestTurnsStayApartWhileVotersDisagreeOnThePeriod` | Turns [no longer come from the clock](when-to-snapshot.md). `TestARestartStaysShortWhereverABurstFalls` and `TestAtMostTwoVotersWriteAtOnce` check the same of the new ones |
+| `reports.txtar`, `reports-of-steps.txtar`, `reports-of-sims-and-terms.txtar`, `reports-with-no-balance.txtar` | They tested two SQLite reports that [the mirror](mirror.md) replaces. `lanterna.txtar` and `sims-and-terms.txtar` have the statement's cases and the reading of compressed exports, and `TestADrillUnderFaultsEndsWithTheMirrorEqualToTheExport` the total across changes of layout |
+| `TestARestartStaysShortWhereverTheTurnsFall`, `TestTurnsStayApartWhileVotersDisagreeOnThePeriod` | Turns [no longer come from the clock](when-to-snapshot.md). `TestARestartStaysShortWhereverABurstFalls`, `TestAtMostTwoVotersWriteAtOnce` and `TestALargeStateKeepsItsTurnsAndItsRestartThroughABurst` check the same of the new ones |
 | `TestOnlyAStateThatRestartsQuicklyYieldsToASweep`, `TestEveryOtherSnapshotYieldsToASweepUnlessARestartWouldBeLong` | A sweep now doubles only the limit of age. `TestThePeriodFollowsTheStateAndTheTraffic` has the cases for a restart, and `TestEveryOtherSnapshotYieldsToASweepUnlessTheLogIsLong` counts the snapshots by the same bounds |
 | `TestManyConnectionsAreReadWholeAndInOrder`, `TestAConnectionThatReadsNothingHoldsUpNoOther`, `TestARestingPollerReadsNothingButKeepsItsAlarm`, `TestAnAdoptedConnectionFailsAsInPackageNet`, `TestAClosedPollerServesWhatItHasAndAdoptsNoMore`, `TestWithoutEpollThereIsStillAnAlarm`, `TestALongRoundIsRemembered`, `TestAGuestThatLeavesFreesItsHost`, `TestATaskMissesNoWake`, `TestASpoolNeverWaitsAndHoldsOnlySoMuch` | They tested [a poller that lost](polling-the-clients.md), and went with it. `TestAFramedCallerThatReadsNothingHoldsUpNoOther` keeps the one case that a caller can see |
 | `TestACollectionComesEarlyButNotDuringACompilation` | It tested [collections that a replica started itself](what-callers-leave.md#collections), which lost, and went with them |

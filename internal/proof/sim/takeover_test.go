@@ -167,19 +167,17 @@ func TestLosingABusyLeaderCostsLittle(t *testing.T) {
 func TestHostsThatStallAreHidden(t *testing.T) {
 	t.Parallel()
 	const window = 5 * time.Second
-	var all []*call
-	for seed := range uint64(4) {
+	for seed := range tellingsOf(4) {
 		underLoad(t, 7, seed, func(s *story) {
 			calls := s.load(window)
 			s.keepStopping(window, .03, s.noisySpell)
 			s.runFor(window + time.Second)
-			all = append(all, *calls...)
+			waits := waitsOf(*calls)
+			p99 := waits[len(waits)*99/100]
+			if t.Logf("the p99 was %v, and the longest wait %v", p99, slices.Max(waits)); p99 > 50*time.Millisecond || slices.Max(waits) > time.Second {
+				t.Errorf("telling %d is over the limits, which are 50 ms and a second", seed)
+			}
 		})
-	}
-	waits := waitsOf(all)
-	p99 := waits[len(waits)*99/100]
-	if t.Logf("the p99 was %v, and the longest wait %v", p99, slices.Max(waits)); p99 > 50*time.Millisecond || slices.Max(waits) > time.Second {
-		t.Error("the limits are 50 ms and a second")
 	}
 }
 
@@ -196,8 +194,6 @@ func TestNoTakeoverIsNeedless(t *testing.T) {
 		},
 		"cores are full": func(s *story) {
 			s.keepStopping(lasts, .5, func() time.Duration { return time.Duration(s.rng.ExpFloat64() * float64(6*time.Millisecond)) })
-			s.do("wait 300ms") // Until some ticks have been late, a stall of the leader looks like any other.
-			s.do("mark")
 		},
 		"execution is overloaded": func(s *story) { s.do("slow-machine all 80ms") },
 		"a neighbour is starved": func(s *story) {

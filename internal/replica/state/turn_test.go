@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ type rota struct {
 	written, atOnce int
 	restart         time.Duration // the longest until a majority would have replayed
 	oldest          time.Duration
+	closest         time.Duration // the least between the beginnings of one voter's snapshots
 }
 
 type rotaVoter struct {
@@ -31,7 +33,7 @@ type rotaVoter struct {
 }
 
 func newRota(voters int, size uint64, cores float64, writing time.Duration) *rota {
-	return &rota{sizes: sizesOn(cores), size: size, writing: writing, voters: make([]rotaVoter, voters)}
+	return &rota{sizes: sizesOn(cores), size: size, writing: writing, closest: math.MaxInt64, voters: make([]rotaVoter, voters)}
 }
 
 func (r *rota) run(length time.Duration, replay float64) {
@@ -70,6 +72,9 @@ func (r *rota) step(v *rotaVoter, self int, others map[int]uint64) {
 		v.onDisk, v.took, v.endsAt = v.taken.batch, r.writing, 0
 		r.written++
 	case v.endsAt == 0 && v.hasTurn(p, r.sizes.wear(l), r.sizes.wear(newest), l.writing, r.now):
+		if v.took != 0 {
+			r.closest = min(r.closest, r.now-v.taken.total.age)
+		}
 		v.taken, v.endsAt, v.waiter = reading{uint64(r.now / time.Second), v.total}, r.now+r.writing, waiter{}
 	}
 }
@@ -101,6 +106,24 @@ func TestARestartStaysShortWhereverABurstFalls(t *testing.T) {
 			unforeseen := (r.writing + time.Duration(voters/2+1)*spell) * 4 / 10
 			if r.run(10*time.Minute, 0.1); r.restart > quickRestart+unforeseen {
 				t.Errorf("with %d voters and a burst at %v, a restart would take %v", voters, burstAt, r.restart)
+			}
+		}
+	}
+}
+
+// The state is that of 100 million accounts. Only a saturated cluster may restart more slowly than is promised.
+func TestALargeStateKeepsItsTurnsAndItsRestartThroughABurst(t *testing.T) {
+	const promised = 120 * time.Second
+	for _, voters := range []int{3, 5, 7, 9} {
+		for _, busy := range []float64{0.15, 0.3, 1} {
+			for burstAt := time.Duration(0); burstAt < 640*time.Second; burstAt += 160 * time.Second {
+				r := newRota(voters, 32e9, 16, 35*time.Second)
+				r.run(burstAt, 0.01)
+				r.run(20*time.Minute, busy)
+				if r.run(15*time.Minute, 0.01); r.atOnce > 2 || r.closest < 2*r.writing || busy < 1 && r.restart > promised {
+					t.Errorf("of %d voters, %v busy from %v, %d wrote at once, one began twice within %v, and a restart would take %v",
+						voters, busy, burstAt, r.atOnce, r.closest, r.restart)
+				}
 			}
 		}
 	}
