@@ -35,7 +35,9 @@ type devCommand struct {
 	Replicas     int           `placeholder:"N" help:"How many replicas there are (default 3, or as before). A cluster that has another number gains or loses voters as it runs."`
 	Port         int           `placeholder:"P" help:"The first client port (default 7100, or as before). All ports lie below P+100."`
 	RestartAfter time.Duration `default:"5s" placeholder:"TIME" help:"How long a replica that dies stays down (default ${default})."`
-	Clock        string        `enum:"still,running," default:"" placeholder:"still|running" help:"Whether a restored cluster's time stands still at its state's, or goes on to the present (default still if a past state is chosen, or as before)."`
+	// Clock, if it is still, keeps a restored copy's reads at the balances of its state. It is off for the latest state, since no timer
+	// or expiry then falls due. Set it to look into a backup. It gains no speed. See journal/bugs/a-past-copy-shows-a-later-balance.md.
+	Clock string `enum:"still,running," default:"" placeholder:"still|running" help:"Whether a restored cluster's time stands still at its state's, or goes on to the present (default still if a past state is chosen, or as before)."`
 	sheetFiles
 	restoring
 	importing
