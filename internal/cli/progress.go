@@ -25,6 +25,33 @@ const (
 	redraw   = "\r\x1b[K"
 )
 
+// A ticker shows one line of progress on standard error. On a terminal it rewrites that, and elsewhere it adds one now and then.
+type ticker struct {
+	terminal bool
+	shownAt  time.Time
+}
+
+func (t *ticker) due() bool {
+	if t.terminal {
+		return time.Since(t.shownAt) >= pollEvery
+	}
+	return time.Since(t.shownAt) >= logEvery
+}
+
+func (t *ticker) show(line string) {
+	if t.shownAt = time.Now(); t.terminal {
+		fmt.Fprint(os.Stderr, redraw, line)
+	} else {
+		fmt.Fprintln(os.Stderr, line)
+	}
+}
+
+func (t *ticker) clear() {
+	if t.terminal {
+		fmt.Fprint(os.Stderr, redraw)
+	}
+}
+
 func newProgress() *progress { return &progress{terminal: isTerminal(os.Stderr)} }
 
 func (g *progress) update(p client.Progress) {

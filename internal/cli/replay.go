@@ -208,8 +208,8 @@ var errEnough = errors.New("the replay has all that it needs")
 
 // followUnder runs the log for a world, up to that world's bound, or else up to the time at which the command began.
 func followUnder(ctx context.Context, out *output, state *archive.State, world *rerate.World, head archive.Head, began time.Time) error {
-	progress := replayProgress{terminal: isTerminal(os.Stderr), from: state.Index(), to: min(head.Index, world.Until.Index), since: time.Now(), shownAt: time.Now()}
-	defer progress.end()
+	progress := replayProgress{ticker: ticker{isTerminal(os.Stderr), time.Now()}, from: state.Index(), to: min(head.Index, world.Until.Index), since: time.Now()}
+	defer progress.clear()
 	reached := func() bool { return world.Done(state.Attested()) || state.Attested() >= world.Until.Index }
 	err := state.FollowBlocks(ctx, func(a machine.Applied) { world.Hear(a, state.Attested()) }, func(atEnd bool) error {
 		progress.update(state.Index(), world.Calls())
@@ -237,34 +237,20 @@ func followUnder(ctx context.Context, out *output, state *archive.State, world *
 	return nil
 }
 
-// replayProgress is like progress, for the commands of a replay.
+// replayProgress shows how far a replay has got.
 type replayProgress struct {
-	terminal       bool
-	from, to       uint64
-	since, shownAt time.Time
+	ticker
+	from, to uint64
+	since    time.Time
 }
 
 func (p *replayProgress) update(index, calls uint64) {
-	every := logEvery
-	if p.terminal {
-		every = pollEvery
-	}
-	if time.Since(p.shownAt) < every || index <= p.from {
+	if !p.due() || index <= p.from {
 		return
 	}
-	p.shownAt, p.to = time.Now(), max(p.to, index)
+	p.to = max(p.to, index)
 	rate := float64(index-p.from) / time.Since(p.since).Seconds()
 	line := fmt.Sprintf("%d%%: at index %s of %s, with %s run again; %s commands a second, about %v left", 100*(index-p.from)/(p.to-p.from),
 		count(index), count(p.to), counted(calls, "call"), count(uint64(rate)), time.Duration(float64(p.to-index)/rate)*time.Second)
-	if p.terminal {
-		fmt.Fprint(os.Stderr, redraw, line)
-	} else {
-		fmt.Fprintln(os.Stderr, line)
-	}
-}
-
-func (p *replayProgress) end() {
-	if p.terminal {
-		fmt.Fprint(os.Stderr, redraw)
-	}
+	p.show(line)
 }
