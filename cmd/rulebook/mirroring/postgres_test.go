@@ -4,20 +4,17 @@ package mirroring
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"example.com/rulebook/internal/proof/rig"
 	"example.com/rulebook/internal/proof/story"
 )
 
@@ -35,11 +32,10 @@ var serversIn = flag.String("postgres", "/tmp", "where servers keep their data. 
 const password = "open-sesame"
 
 func newServer(port string, settings ...string) (s *server, err error) {
-	installed, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
-	if len(installed) == 0 {
-		return nil, errors.New("PostgreSQL is not installed: .ci/tools.sh says how")
+	s = &server{port: port, settings: settings}
+	if s.bin, err = rig.PostgresPrograms(); err != nil {
+		return nil, err
 	}
-	s = &server{bin: filepath.Dir(slices.Max(installed)), port: port, settings: settings}
 	if s.dir, err = os.MkdirTemp(*serversIn, "rulebook-postgres-"); err != nil {
 		return nil, err
 	}
@@ -52,18 +48,9 @@ func newServer(port string, settings ...string) (s *server, err error) {
 	return s, nil
 }
 
-func (s *server) dropRoot() error {
-	if os.Geteuid() != 0 {
-		return nil
-	}
-	owner, err := user.Lookup("postgres")
-	if err != nil {
-		return err
-	}
-	uid, _ := strconv.Atoi(owner.Uid)
-	gid, _ := strconv.Atoi(owner.Gid)
-	s.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-	return os.Chown(s.dir, uid, gid)
+func (s *server) dropRoot() (err error) {
+	s.owner, err = rig.GiveToPostgres(s.dir)
+	return err
 }
 
 func (s *server) command(program string, args ...string) *exec.Cmd {

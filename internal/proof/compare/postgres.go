@@ -9,10 +9,8 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -46,15 +44,15 @@ type postgres struct {
 }
 
 func startPostgres(ctx context.Context, c *comparison) (cluster, error) {
-	installed, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
-	if len(installed) == 0 {
-		return nil, errors.New("it is not installed: apt-get install postgresql")
+	bin, err := rig.PostgresPrograms()
+	if err != nil {
+		return nil, err
 	}
 	m, err := newMembers(c)
 	if err != nil {
 		return nil, err
 	}
-	p := &postgres{members: m, bin: filepath.Dir(slices.Max(installed)), layout: 1}
+	p := &postgres{members: m, bin: bin, layout: 1}
 	for _, step := range []func(context.Context) error{p.dropRoot, p.fill, p.replicate} {
 		if err := step(ctx); err != nil {
 			p.close()
@@ -64,19 +62,9 @@ func startPostgres(ctx context.Context, c *comparison) (cluster, error) {
 	return p, nil
 }
 
-// dropRoot hands the folder to the user postgres, since the server refuses to run as root.
-func (p *postgres) dropRoot(context.Context) error {
-	if os.Geteuid() != 0 {
-		return nil
-	}
-	owner, err := user.Lookup("postgres")
-	if err != nil {
-		return err
-	}
-	uid, _ := strconv.Atoi(owner.Uid)
-	gid, _ := strconv.Atoi(owner.Gid)
-	p.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-	return os.Chown(p.shop.Dir, uid, gid)
+func (p *postgres) dropRoot(context.Context) (err error) {
+	p.owner, err = rig.GiveToPostgres(p.shop.Dir)
+	return err
 }
 
 func (p *postgres) command(ctx context.Context, program string, args ...string) *exec.Cmd {
