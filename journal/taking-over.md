@@ -57,7 +57,7 @@ Three voters gain least, since the two that remain are 30 ms apart. `TestTakeove
 
 ## On real processes
 
-Seven voters took 60,000 commands a second on five million accounts, on a separate quiet machine of 32 cores, at the commit "Keep a takeover out of the story of a vote that a lease holds back" and some unrelated later ones.
+Seven voters took 60,000 commands a second on five million accounts, on a separate quiet machine of 32 cores, at c35e70d21 and some unrelated later ones.
 Every answer was right. The earlier figures are of release 1.4.0, and were not measured again beside these.
 
 | In mid-rewrite, ms | Three runs | Before | Target |
@@ -68,7 +68,7 @@ Every answer was right. The earlier figures are of release 1.4.0, and were not m
 | Worst window of `noisy-5m.json`, cut to 35 s | **234, 124, 64** | 78 to 96, at a sixth of the rate | 50 |
 
 **The target for noise is missed.** The windows before any upgrade had 49 to 53 ms, and the ordinary ones after that 58 to 82. The runs that had 234 and 124 each had an heir that could not win.
-In the first of them, two sites then campaigned at once, twice. The commit "Recover sooner from a takeover that fails" answers that: in the simulator such an heir costs 62 ms, and no longer 108. It was not measured on real processes.
+In the first of them, two sites then campaigned at once, twice. Commit d40b29b58 answers that: in the simulator such an heir costs 62 ms, and no longer 108. It was not measured on real processes.
 
 The runs with faults had no takeover but those three, although opening and reading back the accounts made ticks late by up to 14 ms.
 
