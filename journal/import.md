@@ -31,3 +31,4 @@ CSV goes through the sheets' own reader of cells, on a moving window, so both ta
 ## Speed
 
 Five million of Lanterna's accounts, as 4 GB of JSON in zstd, took 35 s on six cores of a busy machine, or 35 µs of processor time each. Parsing JSON is most of it.
+Thirty million took 117 s on 16 cores beside other work, with one replica's disk of 5.9 GB, in 11.0 GiB of memory. That was one run, of 10,240 accounts repeated under new keys. The target is 120 s on 32 cores.
