@@ -6,9 +6,9 @@ Seven replicas took 14 cores for 60,000 commands a second, from 1,000 clients. A
 Nearly every command travels alone. Go's runtime wakes a thread to read it, and another to write its answer.
 
 Neither needs a wake of its own: a call cannot leave before the next parcel, and answers come a batch at a time.
-We wanted 0.55 times the cores from all changes together, with no longer waits. **We built two pollers, and kept neither.** One saved 15% and lengthened every wait. The other saved about 3%.
+We wanted 0.55 times the cores from all changes together, with no longer waits. **We built three pollers, and kept none.** Two saved 15 to 17% and lengthened every wait. The other saved about 3%.
 
-## What both had
+## What all had
 
 **A poller read the framed connections in rounds,** from an epoll set of its own. While calls came faster than parcels left, it rested until the next parcel was due, or at the leader the next batch.
 Otherwise the first byte began a round, so a lone call waited for nothing. The loop's alarm was a timer of the kernel.
@@ -48,15 +48,27 @@ We also ran the second on cores that other work crowded, at 18,000 to 30,000 com
 
 With three it was worse in twelve pairs of thirteen. We suspect that all of a replica's callers wait whenever the one polling thread does, but did not trace it.
 
-## Why neither stayed
+**The third was the first again, but looked at the voters' links between every three clients,** and read the leader's clients 0.3 ms ahead of its batch (36e1ba35, on the branch `poller-trial`). It is a sketch, which only drills have run.
+These runs took 10 s. The host disturbed the first and the last of the first row, so compare the waits with its middle run, and with the quiet runs above.
 
-The waits come first, so the first lost. The second took about 750 lines, and a rule that a stream's code must say so before it waits, for a gain hardly outside the noise.
+| | All replicas' cores | p50, ms | p99, ms |
+|---|--:|--:|--:|
+| Before (fc16cbaa) | 13.6, 12.4, 13.0 | 17.3, 16.6, 17.7 | 34.2, 29.1, 31.4 |
+| Clients and voters, interleaved | 10.5, 10.7, 10.9 | 17.3, 17.4, 17.5 | 30.2, 30.3, 31.0 |
+| And answers shared, ten to a goroutine | 11.2, 11.2, 11.0 | 17.3, 17.3, 17.3 | 30.1, 30.1, 29.8 |
+| Voters alone | 13.3, 13.2, 12.9 | 16.6, 16.6, 16.5 | 29.1, 28.9, 29.1 |
+
+So polling either kind of connection alone saves next to nothing. Polling both saves 14 to 17%, for 0.6 to 0.9 ms. We ran none of these three variants during a rewrite, where spare cores might repay that.
+
+## Why none stayed
+
+The waits come first, so the first and the third lost. The second took about 750 lines, and a rule that a stream's code must say so before it waits, for a gain hardly outside the noise.
 
 One small part stayed: a parcel that leaves a little late no longer puts off the next. We did not measure that by itself.
 
 ## Wrong guesses
 
-- **That the number of wakes is the cost.** The clients cause about two thirds of them, by our count, and the voters' packets the rest. Yet nearly all of the gain came with the voters' links.
+- **That the number of wakes is the cost.** The clients cause about two thirds of them, by our count, and the voters' packets the rest. Yet the gain came only when one thread read both.
   We suspect that one thread which does everything keeps the loop's state in one core's cache, and that packets which queue share a turn.
 - **That a client's system call takes a few microseconds.** On a virtual machine a write takes about 20, since it also delivers the packet and wakes the reader. Seventeen in a row are a visible part of a wait.
 - **That the log, the reports or allocation hold an easy gain.** In a profile of seven voters at 30,000 a second, saving the log took 3%, and parsing reports 1%. The rest of the loop's time is spread thinly.
