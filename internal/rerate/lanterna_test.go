@@ -114,7 +114,7 @@ func TestARefundOfLanternaIsAsItsModelSaysAndIsPaidOnce(t *testing.T) {
 	}
 	r = must(c.replay(rerate.Options{}, under, 0))
 	rest := refundsOf(r)
-	if want := (model.AdjustArgs{Account: refunds[0].Account, Amount: 1, Incident: "version-2.2"}); len(rest) != 1 || rest[0] != want || r.Refunds != uint64(len(refunds)) {
+	if want := (model.AdjustArgs{Account: refunds[0].Account, Amount: 1, Incident: strings.Replace(refunds[0].Incident, "version-2@", "version-2.2@", 1)}); len(rest) != 1 || rest[0] != want || r.Refunds != uint64(len(refunds)) {
 		t.Fatalf("after %d refunds, these are still owed: %v", r.Refunds, rest)
 	}
 	c.call("adjust", rest[0])
@@ -125,6 +125,36 @@ func TestARefundOfLanternaIsAsItsModelSaysAndIsPaidOnce(t *testing.T) {
 	c.call("adjust", model.AdjustArgs{Account: "0", Amount: 1, Incident: "version-2+3"})
 	if _, err := c.replay(rerate.Options{}, under, 0); err == nil || !strings.Contains(err.Error(), "only a replay of all those versions") {
 		t.Errorf("after a refund for more versions, the error is %v", err)
+	}
+}
+
+// An import brings the old cluster's notes of refunds, and starts again at version 1. The old cluster's file may also be paid only in the new one.
+func TestAnotherLedgersRefundsNeitherBlockNorCount(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it compiles two versions of Lanterna")
+	}
+	right := lanterna(t, 2)
+	owed := func(l *ledger) []model.AdjustArgs {
+		return refundsOf(must(l.replay(rerate.Options{}, map[uint32]rerate.Rules{2: right}, 0)))
+	}
+	overcharge := func(seed uint64) *ledger {
+		l := newLedgerOf(t, right, seed)
+		l.call("open", model.OpenArgs{Account: "ann"})
+		l.call("topup", model.TopupArgs{Account: "ann", Amount: 1e6})
+		l.upgrade(lanterna(t, 1), command.Activate{})
+		l.call("charge", model.ChargeArgs{Account: "ann", Service: "sms", Units: 1, Zone: "europe"})
+		l.rollBack()
+		l.call("balance", model.BalanceArgs{Account: "ann"})
+		return l
+	}
+	old, moved := overcharge(1), overcharge(2)
+	moved.call("adjust", owed(old)[0])
+	refunds := owed(moved)
+	if len(refunds) != 1 || refunds[0].Amount != 10_000 {
+		t.Fatalf("after the other ledger's refund, these are owed: %v", refunds)
+	}
+	if r := moved.call("adjust", refunds[0]); r.Outcome != machine.OK || owed(moved) != nil {
+		t.Errorf("the refund got %q, and these are still owed: %v", r.Reason, owed(moved))
 	}
 }
 

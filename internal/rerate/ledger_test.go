@@ -56,9 +56,11 @@ type ledger struct {
 	log     []machine.Batch
 }
 
-func newLedger(t testing.TB, first rerate.Rules) *ledger {
+func newLedger(t testing.TB, first rerate.Rules) *ledger { return newLedgerOf(t, first, 0) }
+
+func newLedgerOf(t testing.TB, first rerate.Rules, seed uint64) *ledger {
 	l := &ledger{t: t, now: time.Date(2027, 1, 4, 19, 0, 0, 0, time.UTC).UnixNano()}
-	l.genesis = machine.Genesis{Voters: 1, Level: release.Highest, Time: l.now, Module: first.Module}
+	l.genesis = machine.Genesis{Seed: seed, Voters: 1, Level: release.Highest, Time: l.now, Module: first.Module}
 	l.Machine = must(machine.New(l.genesis, machine.Options{Loader: loader}))
 	t.Cleanup(l.Close)
 	return l

@@ -1,17 +1,21 @@
 package rerate
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"math/big"
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.com/rulebook/internal/machine"
 )
 
 // A refund is paid once because the rules remember its incident, whose name follows from the log alone:
 // the versions, and how many refunds for them the key has had. So replays that have seen the same refunds give the same name,
 // of which the rules accept one, and a replay that has seen more has taken them off what is owed.
+// The name also has the ledger's, since an import brings along what the rules remember, and numbers the versions afresh.
 
 // RefundMethod is the method that takes a Refund.
 const RefundMethod = "adjust"
@@ -25,22 +29,31 @@ type Refund struct {
 
 const incidentPrefix = "version-"
 
-// incident returns a name such as version-2, version-2+3, or version-2.2 for a key's second refund.
-func incident(versions []uint32, paid uint16) string {
+// ledgerOf returns a name that a cluster shares only with those restored from it.
+func ledgerOf(m *machine.Machine) string {
+	origin := m.Origin()
+	return hex.EncodeToString(origin[:4])
+}
+
+// incident returns a name such as version-2@LEDGER, version-2+3@LEDGER, or version-2.2@LEDGER for a key's second refund.
+func incident(ledger string, versions []uint32, paid uint16) string {
 	name := incidentPrefix + strings.ReplaceAll(strings.Trim(fmt.Sprint(versions), "[]"), " ", "+")
 	if paid > 0 {
 		name += fmt.Sprint(".", paid+1)
 	}
-	return name
+	return name + "@" + ledger
 }
 
-// versionsOf returns nil unless a name is like those of incident.
-func versionsOf(incident string) (versions []uint32) {
-	list, ours := strings.CutPrefix(incident, incidentPrefix)
+// versionsOf returns nil unless a name is like those of incident. One that names no ledger was given by hand, and means this one.
+func versionsOf(ledger, incident string) (versions []uint32) {
+	list, ours := strings.CutPrefix(strings.TrimSuffix(incident, "@"+ledger), incidentPrefix)
+	if !ours || strings.Contains(list, "@") {
+		return nil
+	}
 	list, _, _ = strings.Cut(list, ".")
 	for number := range strings.SplitSeq(list, "+") {
 		n, err := strconv.ParseUint(number, 10, 32)
-		if !ours || err != nil {
+		if err != nil {
 			return nil
 		}
 		versions = append(versions, uint32(n))
@@ -57,7 +70,7 @@ func (k *worker) refundIn(e *event) (account string, refunds bool, err error) {
 	if k.text, err = e.method.Args.ToJSON(k.text[:0], e.args); err != nil || json.Unmarshal(k.text, &r) != nil {
 		return "", false, nil // These rules mean something else by that method.
 	}
-	versions := versionsOf(r.Incident)
+	versions := versionsOf(k.report.ledger, r.Incident)
 	others := slices.DeleteFunc(slices.Clone(versions), func(v uint32) bool { return slices.Contains(k.Versions, v) })
 	if len(others) > 0 && len(others) < len(versions) && e.ok() {
 		return "", false, fmt.Errorf("%q was paid for the incident %s, and only a replay of all those versions can tell what it is still owed", r.Account, r.Incident)
@@ -82,5 +95,5 @@ func (k *worker) notePaid(account string) {
 
 // Refund returns the call that pays a key its difference in a total, unless that is not positive, or is in doubt.
 func (r *Report) Refund(d *Difference, total int) (_ Refund, owed bool) {
-	return Refund{d.Key, &d.Totals[total], incident(r.versions, d.paid)}, d.Totals[total].Sign() > 0 && d.Doubt == ""
+	return Refund{d.Key, &d.Totals[total], incident(r.ledger, r.versions, d.paid)}, d.Totals[total].Sign() > 0 && d.Doubt == ""
 }

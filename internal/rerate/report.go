@@ -32,6 +32,7 @@ type Report struct {
 
 	time     int64
 	versions []uint32
+	ledger   string
 }
 
 type counts struct {

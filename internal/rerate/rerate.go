@@ -130,6 +130,7 @@ func (w *World) Hear(a machine.Applied, attested uint64) {
 			return
 		}
 		first, _ := a.Place(from)
+		w.report.ledger = ledgerOf(w.real)
 		w.report.First = max(first, c.Active().First) // The command that activates a version is not its own.
 	}
 	if from < to {
