@@ -125,7 +125,9 @@ func (c *importing) read(ctx context.Context, out *output, m *machine.Machine, l
 			}
 		},
 	})
-	if errors.Is(err, io.ErrUnexpectedEOF) {
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("it ends too soon, as if it had been cut short: copy it again")
 	}
 	return err

@@ -168,7 +168,7 @@ func openCSV(in io.Reader, c *lifecycle.Catalog) (source, error) {
 	headings, key := rows.Headings()
 	for column, heading := range headings {
 		switch p := line.find(heading); {
-		case heading == "" || column == key && p == nil:
+		case heading == "" || column == key && (p == nil || sheet.SameName(heading, "key")): // A field of that name is record.key.
 		case p == nil:
 			return nil, fmt.Errorf("the rules have no place for the column %.60q: rename it, or remove it. The record's fields are %s. The key's column is the first, or the one called key",
 				heading, strings.Join(fields, ", "))

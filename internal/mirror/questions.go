@@ -173,6 +173,9 @@ const (
 	sharesSQL = `SELECT total, amount FROM carried WHERE key = @key UNION ALL SELECT total, moved FROM movements WHERE key = @key AND time <= @at`
 	// A total that the version of that time declares is there even if nothing has moved it.
 	declaredSQL = `SELECT unnest(totals) AS total FROM (SELECT totals FROM versions WHERE activated_at <= @at OR number = 1 ORDER BY number DESC LIMIT 1) AS active`
+	// The log gives an imported state no time, so its shares are dated 1970. Its overdue timers are dated before the import too.
+	onlyImportedSQL = `SELECT EXISTS (SELECT FROM flows WHERE minute = 'epoch' AND cause = '` + causeOpening + `')
+		AND NOT EXISTS (SELECT FROM flows WHERE minute > 'epoch' AND minute <= @at AND cause NOT LIKE 'timer:%')`
 )
 
 // Totals adds up the movements. It never has only some of one command's.
@@ -204,6 +207,12 @@ func (a *Address) Totals(ctx context.Context, q Question) (*Totals, error) {
 			return err
 		} else if uncounted > 0 {
 			t.warn("the rules fail to count %d of the present entries, which therefore have no share", uncounted)
+		}
+		var early bool
+		if err := tx.QueryRow(ctx, onlyImportedSQL, args).Scan(&early); err != nil {
+			return err
+		} else if early && !q.At.IsZero() {
+			t.warn("no call had moved a total by then, so this rests on what was imported, which may have been later")
 		}
 		return t.warnOfBreaks(ctx, tx, `resumed_time > $1 AND (left_time < $1 OR cause = '`+causeRestore+`' AND corrected > 0)`, q.until())
 	})

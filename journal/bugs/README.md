@@ -6,6 +6,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [In an overload, busier clients could keep another from getting any answer](a-client-starves-in-overload.md)
 - [A power cut destroyed logs that began in a freshly copied folder](a-copied-folder-is-not-synced.md)
 - [A write in a dev folder went to production](a-dev-folder-writes-to-production.md)
+- [A field called `key` made an import refuse any CSV](a-field-called-key-refuses-every-csv.md)
 - [One caller's flood of requests starved a replica, until it refused others with `no_majority`](a-flood-starves-a-replica.md)
 - [A late overshoot takes the next grant's terms](a-late-overshoot-takes-the-next-grants-terms.md)
 - [A loan bills a bundle in money](a-loan-bills-a-bundle-in-money.md)
@@ -14,11 +15,14 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A new history hid a method](a-new-history-hid-a-method.md)
 - [A panic in the loop hung the replica](a-panic-hung-the-loop.md)
 - [A copy of a past state showed a later balance](a-past-copy-shows-a-later-balance.md)
+- [A refund was never paid in a cluster that had imported an export](a-refund-is-never-paid-after-an-import.md)
 - [A repeated probe hung a test of the transport](a-repeated-probe-hangs-a-test.md)
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
 - [The reply of `account` moved its Protobuf fields](account-reply-moves-its-fields.md)
+- [An interrupted import blamed its file](an-interrupted-import-blames-its-file.md)
+- [The mirror gave an imported total for any time since 1970](imported-totals-reach-back-to-1970.md)
 - [A live data session shut out the calls that another node had stored](live-session-shuts-out-stored-calls.md)
 - [The new rules for reports misjudged three late requests](new-rules-for-reports-misjudge-late-ones.md)
 - [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
