@@ -10,7 +10,7 @@ var peerRest = func() time.Duration {
 	if d, err := time.ParseDuration(os.Getenv("PEER_REST")); err == nil {
 		return d
 	}
-	return 500 * time.Microsecond
+	return 0
 }()
 
 // pace decides when peers are read. While their packets come more often than once in each peerRest, several share a round.

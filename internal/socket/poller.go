@@ -2,6 +2,7 @@ package socket
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -25,9 +26,10 @@ const (
 //
 // Where the system has no epoll it adopts nothing, and readers stay on their own goroutines.
 type Poller struct {
-	before, after func()
-	began         time.Time
-	kernel        kernel
+	before func()
+	after  func(last bool)
+	began  time.Time
+	kernel kernel
 
 	mu      sync.Mutex
 	groups  [kinds]group
@@ -50,9 +52,11 @@ type group struct {
 }
 
 // NewPoller starts one, which calls before and after around each round. They must not wait long.
-func NewPoller(before, after func()) *Poller { return newPoller(openKernel(), before, after) }
+func NewPoller(before func(), after func(bool)) *Poller {
+	return newPoller(openKernel(), before, after)
+}
 
-func newPoller(k kernel, before, after func()) *Poller {
+func newPoller(k kernel, before func(), after func(bool)) *Poller {
 	p := &Poller{before: before, after: after, began: time.Now(), kernel: k, sockets: map[int]*adopted{}}
 	p.groups = [kinds]group{{kind: Peer, guestBytes: 256 << 10}, {kind: Client, guestBytes: 8 << 10}}
 	p.arm()
@@ -63,7 +67,7 @@ func newPoller(k kernel, before, after func()) *Poller {
 // Adopt takes a connection that nobody is using just now, and clears its deadlines. From then on only the task
 // that it returns may read it. That is nil if the connection is left as it was, as it is by a nil Poller.
 func (p *Poller) Adopt(c *Conn, kind Kind) *Task {
-	if p == nil || c.raw == nil {
+	if p == nil || c.raw == nil || Trial == "peers" && kind == Client {
 		return nil
 	}
 	c.changing.Lock()
@@ -196,10 +200,10 @@ func (p *Poller) run() {
 
 // round is what one remembers for the next.
 type round struct {
-	events []event
-	tasks  []*Task
-	pace   pace
-	last   bool
+	events         []event
+	tasks, clients []*Task
+	pace           pace
+	last           bool
 }
 
 func (p *Poller) play(r *round) {
@@ -218,10 +222,20 @@ func (p *Poller) play(r *round) {
 	heard := p.collect(Peer, r)
 	host(r.tasks)
 	if clientsDue {
-		p.collect(Client, r)
-		share(r.tasks)
+		for pass := 0; pass < 2; pass++ {
+			p.collect(Client, r)
+			r.clients = append(r.clients[:0], r.tasks...)
+			for few := range slices.Chunk(r.clients, 3) {
+				if heard > 0 {
+					p.after(false)
+				}
+				host(few)
+				heard = p.collect(Peer, r)
+				host(r.tasks)
+			}
+		}
 	}
-	p.after()
+	p.after(true)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"iter"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,8 +12,13 @@ const (
 	// guestTime is how long a goroutine runs tasks as its guests, before the rest get goroutines of their own.
 	guestTime = 500 * time.Microsecond
 	// mostGuests is about as many as take that long. Beyond it, more goroutines share them.
-	mostGuests = 48
+	usualGuests = 48
 )
+
+// Trial names the variant.
+var Trial = os.Getenv("TRIAL")
+
+var mostGuests = map[bool]int{true: 10, false: usualGuests}[Trial == "shared"]
 
 // A Task is ordinary blocking code, such as a connection's reader, that needs no thread woken for it.
 //
@@ -47,7 +53,7 @@ func NewTask() *Task { return &Task{wake: make(chan struct{}, 1)} }
 
 // NewTask returns one that is a guest of whoever wakes it within Host. A nil Poller's is a plain one.
 func (p *Poller) NewTask() *Task {
-	if p == nil {
+	if p == nil || Trial == "peers" {
 		return NewTask()
 	}
 	return &Task{poller: p}
