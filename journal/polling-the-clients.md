@@ -48,7 +48,7 @@ We also ran the second on cores that other work crowded, at 18,000 to 30,000 com
 
 With three it was worse in twelve pairs of thirteen. We suspect that all of a replica's callers wait whenever the one polling thread does, but did not trace it.
 
-**The third was the first again, but looked at the voters' links between every three clients,** and read the leader's clients 0.3 ms ahead of its batch (36e1ba35, on the branch `poller-trial`). It is a sketch, which only drills have run.
+**The third was the first again, but looked at the voters' links between every three clients,** and read the leader's clients 0.3 ms ahead of its batch (36e1ba35). It is a sketch, which only drills have run.
 These runs took 10 s. The host disturbed the first and the last of the first row, so compare the waits with its middle run, and with the quiet runs above.
 
 | | All replicas' cores | p50, ms | p99, ms |
