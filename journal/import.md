@@ -22,6 +22,8 @@ That needs each row's line afterwards. Reading the file twice would rule out pip
 
 - An empty or null number is rejected. A field that is left out is zero, since few systems have all of Lanterna's 28, but the import counts each.
 - A column that names nothing stops the import. A sheet only warns of one, but here a misspelt `balance` would zero every account.
+- A tester imported an export of v2 under v3, which took its millionths for billionths, and only said that `rollover` was left out. An export gives every field, so above layout 1 such a line is now rejected.
+  Two layouts with the same fields still look alike. That needs a mark in each exported line, and is an open bug.
 - Without `--rejects`, one bad row leaves no cluster.
 - Kept old rows are counted and left out. A first version has no table for them, and rejecting their entries would make most exports after a rewrite useless.
 - `--pause` is off, since a forgotten pause would stop the renewals of idle accounts. The overdue timers are counted before any replica starts.

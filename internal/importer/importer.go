@@ -116,8 +116,9 @@ func (im *importer) load(ctx context.Context, from source) error {
 		}
 	})
 	parsers := make([]*parser, size.Cores())
+	_, mayBeExport := from.(*jsonLines)
 	for i := range parsers {
-		p, asJSON := newParser(im.catalog), from.translator()
+		p, asJSON := newParser(im.catalog, mayBeExport), from.translator()
 		parsers[i] = p
 		group.Go(func() error {
 			for next := range unparsed {

@@ -21,6 +21,7 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/settings"
 	_ "example.com/rulebook/internal/proof/cache"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -32,7 +33,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// club loads only the rules in testdata.
+// club loads only one of the rules in testdata.
 type club struct {
 	module  []byte
 	program *sandbox.Program
@@ -40,10 +41,15 @@ type club struct {
 
 func (c *club) Load(protocol.Hash, []byte) (*sandbox.Program, error) { return c.program, nil }
 
-var theClub = sync.OnceValue(func() *club {
-	module := must(build.Module(context.Background(), "testdata/club"))
+func clubOf(rules string) *club {
+	module := must(build.Module(context.Background(), "testdata/"+rules))
 	return &club{module, must(sandbox.Load(module, sandbox.Options{Level: release.Highest}))}
-})
+}
+
+var (
+	theClub   = sync.OnceValue(func() *club { return clubOf("club") })
+	finerClub = sync.OnceValue(func() *club { return clubOf("finer") })
+)
 
 type result struct {
 	*Summary
@@ -52,12 +58,16 @@ type result struct {
 	err     error
 }
 
-func importFrom(t *testing.T, file io.Reader, limits settings.Limits) (r result) {
-	genesis := machine.Genesis{Voters: 1, Level: release.Highest, Module: theClub().module, Limits: limits}
-	r.Machine = must(machine.New(genesis, machine.Options{Loader: theClub()}))
+func importFrom(t *testing.T, file io.Reader, limits settings.Limits) result {
+	return theClub().take(t, file, limits)
+}
+
+func (c *club) take(t *testing.T, file io.Reader, limits settings.Limits) (r result) {
+	genesis := machine.Genesis{Voters: 1, Level: release.Highest, Module: c.module, Limits: limits}
+	r.Machine = must(machine.New(genesis, machine.Options{Loader: c}))
 	t.Cleanup(r.Close)
 	r.Summary, r.err = Read(t.Context(), r.Machine, file, Options{
-		Loader: theClub(), Now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), Progress: func(uint64) {},
+		Loader: c, Now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), Progress: func(uint64) {},
 		Reject: func(reject Reject) error {
 			r.rejects = append(r.rejects, fmt.Sprint(reject.Line, ": ", reject.Reason))
 			return nil
@@ -241,6 +251,24 @@ func TestEntriesThatReferToARejectedOneGoToo(t *testing.T) {
 	want := []string{"4: the rules reject it: in_debt", "3: the rules reject it: no_sponsor", "2: the rules reject it: no_sponsor"}
 	if !slices.Equal(r.rejects, want) || r.Totals["money"].Int64() != 24 || strings.Count(r.exported(t), "\n") != 2 {
 		t.Errorf("it got %v, %q and %+v", r.err, r.rejects, r.Summary)
+	}
+}
+
+func TestAnExportThatLacksAFieldIsTakenForAnEarlierLayouts(t *testing.T) {
+	r := finerClub().take(t, strings.NewReader(`{"key":"a","record":{}}`+"\n"+`{"key":"b","record":{"balance":1000}}`), settings.Limits{})
+	if len(r.rejects) != 1 || !strings.HasPrefix(r.rejects[0], "1: record lacks balance, as an export from before layout 2") || r.Entries != 1 {
+		t.Errorf("it got %v, %q and %+v", r.err, r.rejects, r.Summary)
+	}
+}
+
+// An export does not name its layout. This line is what one of finer's first layout would be, for a balance of 5000.
+func TestAnExportOfAnotherLayoutWithTheSameFieldsIsNotMisread(t *testing.T) {
+	if known.Bug(t, "it was imported with money 5\\b") {
+		return
+	}
+	r := finerClub().take(t, strings.NewReader(`{"key":"a","record":{"balance":5000}}`), settings.Limits{})
+	if r.err == nil && r.Entries > 0 && r.Totals["money"].Int64() != 5000 {
+		t.Errorf("it was imported with money %v", r.Totals["money"])
 	}
 }
 

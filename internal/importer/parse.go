@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,14 +25,18 @@ type parser struct {
 	readers []*schema.Record // by table
 	missing map[*schema.Field]uint64
 	oldRows map[string]uint64
+	// mayBeExport is set for JSON lines. An export gives every field, so one that lacks some is of another layout.
+	mayBeExport bool
 
 	// These are of the latest line.
 	entry                 entry.Entry
+	flat                  bool
+	lacking               map[*schema.Field]uint64 // in its latest row
 	json, values, encoded []byte
 }
 
-func newParser(c *lifecycle.Catalog) *parser {
-	p := &parser{Catalog: c, missing: map[*schema.Field]uint64{}, oldRows: map[string]uint64{}}
+func newParser(c *lifecycle.Catalog, mayBeExport bool) *parser {
+	p := &parser{Catalog: c, mayBeExport: mayBeExport, lacking: map[*schema.Field]uint64{}, missing: map[*schema.Field]uint64{}, oldRows: map[string]uint64{}}
 	for _, t := range c.Tables {
 		p.readers = append(p.readers, schema.NewRecord(t.Row))
 	}
@@ -58,7 +63,7 @@ func (p *parser) parse(object []byte) (r table.Record, err error) {
 		return r, err
 	}
 	p.entry.Reset()
-	p.values = p.values[:0]
+	p.values, p.flat = p.values[:0], l.flat
 	if err := p.addRow(schema.RecordTable, l.record); err != nil {
 		return r, err
 	}
@@ -80,7 +85,10 @@ func (p *parser) parse(object []byte) (r table.Record, err error) {
 }
 
 // A line is one of an export, taken apart. All but its key is JSON, or nil.
-type line struct{ key, record, tables, timers []byte }
+type line struct {
+	key, record, tables, timers []byte
+	flat                        bool // the record's fields were beside the key
+}
 
 // cutLine also takes a flat object, which has the record's fields beside its key.
 func cutLine(object []byte) (l line, err error) {
@@ -117,7 +125,7 @@ func cutLine(object []byte) (l line, err error) {
 	if flat != nil && l.record != nil {
 		return l, fmt.Errorf(`it has fields both in "record" and beside it: %.60s`, flat[1:])
 	} else if flat != nil {
-		l.record = append(flat, '}')
+		l.record, l.flat = append(flat, '}'), true
 		l.record[0] = '{'
 	}
 	l.key, err = parseKey(key, exactKey)
@@ -181,9 +189,18 @@ func (p *parser) addRow(name string, value []byte) (err error) {
 	if t := &p.Tables[id]; t.List {
 		value = fmt.Appendf(nil, `{%q:%s}`, t.Row.Fields[0].Name, value)
 	}
-	values, err := p.readers[id].FromJSON(p.values, value, wireSlack*int(p.Limits.RecordBytes), p.missing)
+	clear(p.lacking)
+	values, err := p.readers[id].FromJSON(p.values, value, wireSlack*int(p.Limits.RecordBytes), p.lacking)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
+	}
+	if layout := p.Tables[id].Layout; len(p.lacking) > 0 && layout > 1 && p.mayBeExport && !p.flat {
+		first := slices.MinFunc(slices.Collect(maps.Keys(p.lacking)), func(a, b *schema.Field) int { return strings.Compare(a.Name, b.Name) })
+		return fmt.Errorf("%s lacks %s, as an export from before layout %d would: import it under rules of its own layout, and then upgrade. If it is no export, give every field",
+			name, first.Name, layout)
+	}
+	for f, n := range p.lacking {
+		p.missing[f] += n
 	}
 	p.entry.PutRow(uint8(id), values[len(p.values):])
 	p.values = values
