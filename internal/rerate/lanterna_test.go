@@ -11,6 +11,7 @@ import (
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/rerate"
 )
 
@@ -155,6 +156,35 @@ func TestAnotherLedgersRefundsNeitherBlockNorCount(t *testing.T) {
 	}
 	if r := moved.call("adjust", refunds[0]); r.Outcome != machine.OK || owed(moved) != nil {
 		t.Errorf("the refund got %q, and these are still owed: %v", r.Reason, owed(moved))
+	}
+}
+
+// The incident is named for the whole list of versions, so the rules take these for two.
+func TestReplaysOfOverlappingVersionsPayOnce(t *testing.T) {
+	if known.Bug(t, "she was paid 20000 of the 10000") {
+		return
+	}
+	if testing.Short() {
+		t.Skip("it compiles two versions of Lanterna")
+	}
+	right := lanterna(t, 2)
+	l := newLedger(t, right)
+	l.call("open", model.OpenArgs{Account: "ann"})
+	l.call("topup", model.TopupArgs{Account: "ann", Amount: 1e6})
+	l.upgrade(lanterna(t, 1), command.Activate{})
+	l.call("charge", model.ChargeArgs{Account: "ann", Service: "sms", Units: 1, Zone: "europe"})
+	l.rollBack()
+	l.call("balance", model.BalanceArgs{Account: "ann"})
+	one := refundsOf(must(l.replay(rerate.Options{}, map[uint32]rerate.Rules{2: right}, 0)))
+	both := refundsOf(must(l.replay(rerate.Options{}, map[uint32]rerate.Rules{2: right, 3: right}, 0)))
+	var paid int64
+	for _, refund := range slices.Concat(one, both) {
+		if l.call("adjust", refund).Outcome == machine.OK {
+			paid += refund.Amount
+		}
+	}
+	if paid != 10_000 {
+		t.Errorf("she was paid %d of the 10000 that she was owed", paid)
 	}
 }
 
