@@ -36,7 +36,7 @@ a starved run puts more commands in each message, so each way ranged from 1.4 co
 | A preface on a connection of its own | A client could not tell an older replica from one that has just died |
 | **ALPN, and a length before each message** | Chosen. It costs no round trip, and an older replica simply chooses `h2`. A dev cluster has no TLS, and gets gRPC streams |
 
-[The protocol](../docs/api.md#the-framed-protocol) needed two things that gRPC had provided. One is a last message that says why the stream ends.
+[The protocol](../docs/grpc.md#the-framed-protocol) needed two things that gRPC had provided. One is a last message that says why the stream ends.
 The other is a ping: a client pings before it uses a replica, and doing that by gRPC would have doubled the handshakes of a failover. Other requests dial gRPC when they first need it.
 
 **What we did not foresee:** release 1.0.0 was already fixed, and its clients speak only the tunnel. Replicas must be upgradable before their callers, so they still accept it, in `framed/tunnel.go` and a few lines of the server.

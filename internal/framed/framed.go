@@ -3,7 +3,7 @@
 // gRPC passes each message between goroutines at both ends, and a client that sends one command
 // at a time pays more for that than for the command. So a client may ask for Protocol in its TLS
 // handshake. Each end then sends nothing but protobuf messages, each after its length in 4 bytes,
-// big-endian: api.Commands one way, and api.Answers the other. docs/api.md has the rest.
+// big-endian: api.Commands one way, and api.Answers the other. docs/grpc.md has the rest.
 package framed
 
 import (

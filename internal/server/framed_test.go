@@ -14,7 +14,7 @@ import (
 	"example.com/rulebook/internal/server/servertest"
 )
 
-// framedConn speaks the framed protocol as docs/api.md describes it, with none of our code for it.
+// framedConn speaks the framed protocol as docs/grpc.md describes it, with none of our code for it.
 type framedConn struct{ *tls.Conn }
 
 func dialFramed(t testing.TB, c *servertest.Cluster, name string) framedConn {
