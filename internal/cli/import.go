@@ -11,6 +11,7 @@ import (
 	"math/big"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,15 +21,18 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/schema"
 )
 
 // importing is what init and dev share: the file whose entries a new cluster starts with.
 type importing struct {
 	Import  string   `placeholder:"FILE" help:"Start with the entries of an export, or of JSON lines or CSV. A name that ends in .gz or .zst is decompressed."`
 	Expect  []string `sep:"none" placeholder:"TOTAL=N" help:"Make no cluster unless the imported entries have just this total. Give one for each."`
+	Layout  []string `placeholder:"[TABLE=]N" help:"The layout of a table's rows in the file, or of its records, if its lines do not say. Exports of release 1.4.0 and before do not."`
 	Rejects string   `placeholder:"FILE" help:"Write each bad row here, with its line and reason, and import the rest. Otherwise a bad row leaves no cluster."`
 
 	expected map[string]*big.Int
+	layouts  map[string]uint32
 	summary  *importer.Summary
 }
 
@@ -38,8 +42,8 @@ const shownRejects = 10
 // filler checks the flags, and returns nil if there is nothing to import.
 func (c *importing) filler(ctx context.Context, out *output, pause bool) (node.Filler, error) {
 	if c.Import == "" {
-		if len(c.Expect) > 0 || c.Rejects != "" {
-			return nil, errors.New("--expect and --rejects go with --import")
+		if len(c.Expect)+len(c.Layout) > 0 || c.Rejects != "" {
+			return nil, errors.New("--expect, --layout and --rejects go with --import")
 		}
 		return nil, nil
 	}
@@ -51,6 +55,18 @@ func (c *importing) filler(ctx context.Context, out *output, pause bool) (node.F
 			return nil, fmt.Errorf("--expect %s: give each total once, as a whole number in the rules' unit, such as money=5000000", text)
 		}
 		c.expected[name] = total
+	}
+	c.layouts = map[string]uint32{}
+	for _, text := range c.Layout {
+		table, digits, named := strings.Cut(text, "=")
+		if !named {
+			table, digits = schema.RecordTable, text
+		}
+		layout, err := strconv.ParseUint(digits, 10, 32)
+		if _, given := c.layouts[table]; err != nil || given {
+			return nil, fmt.Errorf("--layout %s: give each table's once, such as 2 for the records, or plan=1", text)
+		}
+		c.layouts[table] = uint32(layout)
 	}
 	from, err := os.Stat(c.Import)
 	if err != nil {
@@ -77,6 +93,7 @@ func (c *importing) fill(ctx context.Context, out *output, m *machine.Machine, l
 			return fmt.Errorf("the rules have no total %q: theirs are %q", name, totals)
 		}
 	}
+	out.say("Importing %s.", c.Import)
 	if c.Rejects == "" {
 		err = c.read(ctx, out, m, loader, io.Discard)
 	} else {
@@ -95,7 +112,7 @@ func (c *importing) fill(ctx context.Context, out *output, m *machine.Machine, l
 }
 
 func (c *importing) read(ctx context.Context, out *output, m *machine.Machine, loader lifecycle.Loader, rejects io.Writer) error {
-	file, err := os.Open(c.Import)
+	file, err := openUnlessEnded(ctx, c.Import)
 	if err != nil {
 		return err
 	}
@@ -109,7 +126,7 @@ func (c *importing) read(ctx context.Context, out *output, m *machine.Machine, l
 	lines, shown, shownAt := json.NewEncoder(rejects), 0, time.Now()
 	lines.SetEscapeHTML(false)
 	c.summary, err = importer.Read(ctx, m, text, importer.Options{
-		Loader: loader, Now: time.Now(),
+		Loader: loader, Now: time.Now(), Layouts: c.layouts, Totalled: len(c.expected) > 0,
 		Reject: func(r importer.Reject) error {
 			if shown++; shown <= shownRejects {
 				out.say("line %d: %s", r.Line, r.Reason)
@@ -131,6 +148,23 @@ func (c *importing) read(ctx context.Context, out *output, m *machine.Machine, l
 		return errors.New("it ends too soon, as if it had been cut short: copy it again")
 	}
 	return err
+}
+
+// openUnlessEnded gives up when the context ends. Opening a pipe waits for its writer, and nothing else interrupts that.
+func openUnlessEnded(ctx context.Context, path string) (*os.File, error) {
+	var file *os.File
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		file, err = os.Open(path)
+		opened <- err
+	}()
+	select {
+	case err := <-opened:
+		return file, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 func (c *importing) show(out *output, pause bool) {

@@ -92,7 +92,7 @@ func TestAnExportRunsMoreStepsThanOneCommandMay(t *testing.T) {
 	if got, want := fmt.Sprint(s.Records, s.Converted, s.Steps, s.Totals["money"]), fmt.Sprint(4, 0, seconds+3, 107-10*seconds+107+5-10); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
-	const want = `{"key":"hermes","record":{"balance":-99900,"bonus":7,"region":"mercury"},"timers":{"renew":{"due":"2027-01-15T10:46:40.000000001Z"}},"provisional":true}`
+	const want = `{"key":"hermes","record":{"balance":-99900,"bonus":7,"region":"mercury"},"timers":{"renew":{"due":"2027-01-15T10:46:40.000000001Z"}},"provisional":true,"layouts":{"record":1}}`
 	if !strings.Contains(text, want) {
 		t.Errorf("got\n%s", text)
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/rulebook/api/feed"
+	"example.com/rulebook/internal/export"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/lifecycle"
@@ -177,7 +178,7 @@ func (c *checker) checkRoll(r *roll) error {
 			if err != nil {
 				return err
 			}
-			r.faults = append(r.faults, fault{key, line, flaw, string(text) + "}"})
+			r.faults = append(r.faults, fault{key, line, flaw, string(export.AppendLayouts(text, c.Catalog, &c.entry)) + "}"})
 		}
 	}
 	return nil

@@ -47,6 +47,10 @@ type Reject struct {
 type Options struct {
 	Loader lifecycle.Loader
 	Now    time.Time // by which timers are overdue
+	// Layouts are the operator's word for those of the file's rows, by table. Only lines that name none need it.
+	Layouts map[string]uint32
+	// Totalled says that the operator will compare the totals with those that the file should have.
+	Totalled bool
 	// Reject and Progress are called on one goroutine at a time. An error from Reject ends the import.
 	Reject   func(Reject) error
 	Progress func(rows uint64)
@@ -81,6 +85,9 @@ const (
 // Read imports a file into a machine that has applied no command. After an error, the machine is of no use.
 func Read(ctx context.Context, m *machine.Machine, file io.Reader, o Options) (*Summary, error) {
 	im := &importer{Options: o, machine: m, catalog: m.Catalog()}
+	if err := checkGiven(im.catalog, o.Layouts); err != nil {
+		return nil, err
+	}
 	from, err := open(file, im.catalog)
 	if err == nil {
 		err = im.load(ctx, from)
@@ -118,7 +125,7 @@ func (im *importer) load(ctx context.Context, from source) error {
 	parsers := make([]*parser, size.Cores())
 	_, mayBeExport := from.(*jsonLines)
 	for i := range parsers {
-		p, asJSON := newParser(im.catalog, mayBeExport), from.translator()
+		p, asJSON := newParser(im.catalog, &im.Options, mayBeExport), from.translator()
 		parsers[i] = p
 		group.Go(func() error {
 			for next := range unparsed {
@@ -171,7 +178,7 @@ func (im *importer) store(rows []row) error {
 		if r.flaw == nil {
 			r.flaw = im.machine.Import(r.record)
 		}
-		if errors.Is(r.flaw, machine.ErrOverQuota) {
+		if errors.Is(r.flaw, machine.ErrOverQuota) || errors.Is(r.flaw, ErrLayout) && im.summary.Entries == 0 { // The rest of the file would fare no better.
 			return fmt.Errorf("line %d: %w", r.Line, r.flaw)
 		}
 		if r.flaw == nil {

@@ -21,7 +21,6 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/settings"
 	_ "example.com/rulebook/internal/proof/cache"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -59,14 +58,15 @@ type result struct {
 }
 
 func importFrom(t *testing.T, file io.Reader, limits settings.Limits) result {
-	return theClub().take(t, file, limits)
+	return theClub().take(t, file, limits, Options{})
 }
 
-func (c *club) take(t *testing.T, file io.Reader, limits settings.Limits) (r result) {
+func (c *club) take(t *testing.T, file io.Reader, limits settings.Limits, o Options) (r result) {
 	genesis := machine.Genesis{Voters: 1, Level: release.Highest, Module: c.module, Limits: limits}
 	r.Machine = must(machine.New(genesis, machine.Options{Loader: c}))
 	t.Cleanup(r.Close)
 	r.Summary, r.err = Read(t.Context(), r.Machine, file, Options{
+		Layouts: o.Layouts, Totalled: o.Totalled,
 		Loader: c, Now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), Progress: func(uint64) {},
 		Reject: func(reject Reject) error {
 			r.rejects = append(r.rejects, fmt.Sprint(reject.Line, ": ", reject.Reason))
@@ -100,10 +100,10 @@ func (r result) exported(t *testing.T) string {
 }
 
 const anExport = `{"key":"\ufffd","key_base64":"/w==","record":{"balance":9223372036854775807,"name":"\ufffd","name:base64":"/g==","active":false,"rate":"NaN",` +
-	`"address":{"city":""},"tags":["\ufffd","a"],"tags:base64":["/Q==","YQ=="],"sponsor":""}}
+	`"address":{"city":""},"tags":["\ufffd","a"],"tags:base64":["/Q==","YQ=="],"sponsor":""},"layouts":{"record":1}}
 {"key":"ann","record":{"balance":9223372036854775807,"name":"Zoë","active":true,"rate":0.5,"address":{"city":"Leeds"},"tags":[],"sponsor":""},` +
-	`"tables":{"card":{"number":7},"visits":[{"at":1},{"at":2}]},"timers":{"renew":{"due":"2026-03-01T00:00:00.000000001Z"}}}
-{"key":"card","record":null,"tables":{"card":{"number":0}}}
+	`"tables":{"card":{"number":7},"visits":[{"at":1},{"at":2}]},"timers":{"renew":{"due":"2026-03-01T00:00:00.000000001Z"}},"layouts":{"record":1,"card":1,"visits":1}}
+{"key":"card","record":null,"tables":{"card":{"number":0}},"layouts":{"card":1}}
 `
 
 func TestAnExportComesBackTheSame(t *testing.T) {
@@ -130,7 +130,7 @@ func TestFilesAsPeopleSaveThemGiveTheSameEntries(t *testing.T) {
 		`0044,1234567,"Zoë, ""Z""",true,Leeds,"[""a""]",7,2030-01-01T00:00:00Z` + "\nbo,0,,false,,,,\n"
 	want := importWhole(t, clean).exported(t)
 	if !strings.Contains(want, `{"key":"0044","record":{"balance":1234567,"name":"Zoë, \"Z\"","active":true,"rate":0,"address":{"city":"Leeds"},"tags":["a"],"sponsor":""},`+
-		`"tables":{"card":{"number":7}},"timers":{"renew":{"due":"2030-01-01T00:00:00Z"}}}`) || strings.Count(want, "\n") != 2 {
+		`"tables":{"card":{"number":7}},"timers":{"renew":{"due":"2030-01-01T00:00:00Z"}},"layouts":{"record":1,"card":1}}`) || strings.Count(want, "\n") != 2 {
 		t.Fatalf("the clean file gave\n%s", want)
 	}
 	for name, text := range map[string]string{
@@ -255,20 +255,43 @@ func TestEntriesThatReferToARejectedOneGoToo(t *testing.T) {
 }
 
 func TestAnExportThatLacksAFieldIsTakenForAnEarlierLayouts(t *testing.T) {
-	r := finerClub().take(t, strings.NewReader(`{"key":"a","record":{}}`+"\n"+`{"key":"b","record":{"balance":1000}}`), settings.Limits{})
-	if len(r.rejects) != 1 || !strings.HasPrefix(r.rejects[0], "1: record lacks balance, as an export from before layout 2") || r.Entries != 1 {
+	r := finerClub().take(t, strings.NewReader(`{"key":"b","record":{"balance":1000},"layouts":{"record":2}}`+"\n"+`{"key":"a","record":{}}`), settings.Limits{}, Options{})
+	if len(r.rejects) != 1 || !strings.HasPrefix(r.rejects[0], "2: "+ErrLayout.Error()) || r.Entries != 1 {
 		t.Errorf("it got %v, %q and %+v", r.err, r.rejects, r.Summary)
 	}
 }
 
-// An export does not name its layout. This line is what one of finer's first layout would be, for a balance of 5000.
+// Finer has layout 2, whose only field is that of its layout 1. Every table of the club has layout 1.
 func TestAnExportOfAnotherLayoutWithTheSameFieldsIsNotMisread(t *testing.T) {
-	if known.Bug(t, "it was imported with money 5\\b") {
-		return
-	}
-	r := finerClub().take(t, strings.NewReader(`{"key":"a","record":{"balance":5000}}`), settings.Limits{})
-	if r.err == nil && r.Entries > 0 && r.Totals["money"].Int64() != 5000 {
-		t.Errorf("it was imported with money %v", r.Totals["money"])
+	const unmarked, card = `{"key":"a","record":{"balance":5000}`, `{"key":"a","record":null,"tables":{"card":{"number":7}}`
+	word := func(table string, layout uint32) Options { return Options{Layouts: map[string]uint32{table: layout}} }
+	for _, c := range []struct {
+		rules    *club
+		line     string
+		o        Options
+		imported bool
+	}{
+		{finerClub(), unmarked + `,"layouts":{"record":2}}`, Options{}, true},
+		{finerClub(), unmarked + `,"layouts":{"record":1}}`, word("record", 2), false},
+		{finerClub(), unmarked + `,"layouts":{"record":3}}`, Options{}, false},
+		{finerClub(), unmarked + `,"layouts":{}}`, Options{}, false},
+		{finerClub(), unmarked + `}`, Options{}, false},
+		{finerClub(), unmarked + `}`, Options{Totalled: true}, false},
+		{finerClub(), unmarked + `}`, word("record", 1), false},
+		{finerClub(), unmarked + `}`, word("record", 2), true},
+		{finerClub(), `{"key":"a","balance":5000}`, Options{}, true},
+		{finerClub(), "key,balance\na,5000", Options{}, true},
+		{finerClub(), "key,balance\na,5000", word("record", 1), false},
+		{theClub(), card + `,"layouts":{"card":2}}`, Options{}, false},
+		{theClub(), card + `}`, Options{}, false},
+		{theClub(), card + `}`, word("record", 1), false},
+		{theClub(), card + `}`, word("card", 1), true},
+		{theClub(), card + `}`, Options{Totalled: true}, true},
+	} {
+		r := c.rules.take(t, strings.NewReader(c.line), settings.Limits{}, c.o)
+		if c.imported && (r.err != nil || r.Entries != 1) || !c.imported && !errors.Is(r.err, ErrLayout) {
+			t.Errorf("%s with %v got %v, %q and %+v", c.line, c.o.Layouts, r.err, r.rejects, r.Summary)
+		}
 	}
 }
 

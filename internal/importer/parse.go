@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -22,21 +21,21 @@ import (
 // A parser turns lines of an export into stored entries, on one goroutine.
 type parser struct {
 	*lifecycle.Catalog
-	readers []*schema.Record // by table
-	missing map[*schema.Field]uint64
-	oldRows map[string]uint64
-	// mayBeExport is set for JSON lines. An export gives every field, so one that lacks some is of another layout.
-	mayBeExport bool
+	readers     []*schema.Record // by table
+	missing     map[*schema.Field]uint64
+	oldRows     map[string]uint64
+	options     *Options
+	mayBeExport bool // the file is JSON lines
 
 	// These are of the latest line.
 	entry                 entry.Entry
-	flat                  bool
-	lacking               map[*schema.Field]uint64 // in its latest row
+	lacking               map[*schema.Field]uint64
+	named                 []uint8 // the tables whose layouts it names
 	json, values, encoded []byte
 }
 
-func newParser(c *lifecycle.Catalog, mayBeExport bool) *parser {
-	p := &parser{Catalog: c, mayBeExport: mayBeExport, lacking: map[*schema.Field]uint64{}, missing: map[*schema.Field]uint64{}, oldRows: map[string]uint64{}}
+func newParser(c *lifecycle.Catalog, o *Options, mayBeExport bool) *parser {
+	p := &parser{Catalog: c, options: o, mayBeExport: mayBeExport, lacking: map[*schema.Field]uint64{}, missing: map[*schema.Field]uint64{}, oldRows: map[string]uint64{}}
 	for _, t := range c.Tables {
 		p.readers = append(p.readers, schema.NewRecord(t.Row))
 	}
@@ -63,7 +62,11 @@ func (p *parser) parse(object []byte) (r table.Record, err error) {
 		return r, err
 	}
 	p.entry.Reset()
-	p.values, p.flat = p.values[:0], l.flat
+	clear(p.lacking)
+	p.values, p.named = p.values[:0], p.named[:0]
+	if err := eachOf("layouts", l.layouts, p.checkNamed); err != nil {
+		return r, err
+	}
 	if err := p.addRow(schema.RecordTable, l.record); err != nil {
 		return r, err
 	}
@@ -79,6 +82,12 @@ func (p *parser) parse(object []byte) (r table.Record, err error) {
 	if err := machine.Storable(p.Catalog, l.key, &p.entry); err != nil {
 		return r, err
 	}
+	if err := p.checkUnnamed(object, l.flat); err != nil {
+		return r, err
+	}
+	for f, n := range p.lacking {
+		p.missing[f] += n
+	}
 	layout, value := p.entry.Encode(p.Stamp, &p.encoded)
 	both := slices.Concat(l.key, value)
 	return table.Record{Key: both[:len(l.key)], Layout: layout, Value: both[len(l.key):]}, nil
@@ -86,8 +95,8 @@ func (p *parser) parse(object []byte) (r table.Record, err error) {
 
 // A line is one of an export, taken apart. All but its key is JSON, or nil.
 type line struct {
-	key, record, tables, timers []byte
-	flat                        bool // the record's fields were beside the key
+	key, record, tables, timers, layouts []byte
+	flat                                 bool // the record's fields were beside the key
 }
 
 // cutLine also takes a flat object, which has the record's fields beside its key.
@@ -109,6 +118,8 @@ func cutLine(object []byte) (l line, err error) {
 			part = &l.tables
 		case `"timers"`:
 			part = &l.timers
+		case `"layouts"`:
+			part = &l.layouts
 		case `"provisional"`:
 			continue
 		case `"stuck"`:
@@ -189,18 +200,9 @@ func (p *parser) addRow(name string, value []byte) (err error) {
 	if t := &p.Tables[id]; t.List {
 		value = fmt.Appendf(nil, `{%q:%s}`, t.Row.Fields[0].Name, value)
 	}
-	clear(p.lacking)
 	values, err := p.readers[id].FromJSON(p.values, value, wireSlack*int(p.Limits.RecordBytes), p.lacking)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
-	}
-	if layout := p.Tables[id].Layout; len(p.lacking) > 0 && layout > 1 && p.mayBeExport && !p.flat {
-		first := slices.MinFunc(slices.Collect(maps.Keys(p.lacking)), func(a, b *schema.Field) int { return strings.Compare(a.Name, b.Name) })
-		return fmt.Errorf("%s lacks %s, as an export from before layout %d would: import it under rules of its own layout, and then upgrade. If it is no export, give every field",
-			name, first.Name, layout)
-	}
-	for f, n := range p.lacking {
-		p.missing[f] += n
 	}
 	p.entry.PutRow(uint8(id), values[len(p.values):])
 	p.values = values

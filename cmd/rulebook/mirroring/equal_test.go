@@ -58,6 +58,9 @@ func readExport(path string, summary []byte) (*export, error) {
 		if !utf8.ValidString(name.Key) || strings.Contains(name.Key, "\x00") || strings.HasPrefix(name.Key, `\x`) {
 			name.Key = `\x` + hex.EncodeToString([]byte(name.Key))
 		}
+		if layouts := bytes.LastIndex(rest, []byte(`,"layouts":`)); layouts >= 0 { // which the mirror has in its table of versions
+			rest = append(rest[:layouts], '}')
+		}
 		e.entries[name.Key] = sha256.Sum256(append([]byte(`{"record":`), rest...))
 	}
 	return e, lines.Err()
