@@ -22,7 +22,7 @@ We chose the first. The second charges for service that nobody got, so it is kep
 
 The rules remember the incident, since only they see every caller, and survive a restore with the balances.
 
-- **The name is derived, and not chosen.** If operators chose it, two of them would choose two. It is the versions, and the count of the key's earlier refunds for them. So it works as a compare-and-set, and a remainder can still be paid. It ends in the ledger's name, [because of imports](bugs/a-refund-is-never-paid-after-an-import.md).
+- **The name is derived, and not chosen.** If operators chose it, two of them would choose two. There is [one for each version](bugs/overlapping-replays-refund-twice.md), with the count of the key's earlier refunds for it. So it works as a compare-and-set, and a remainder can still be paid. It ends in the ledger's name, [because of imports](bugs/a-refund-is-never-paid-after-an-import.md).
 - **A replay leaves those refunds out by default.** With a flag for that, forgetting it would show all the money as owed again.
 - **Lanterna remembers each payment in a record of its own.** A list in the account needs a new layout in each of three lineages, and makes every account larger. A second table would take v1 to v4 off the sweep's shortcut for plain records, and need format level 4. The cost is a record for each refund, which jobs and reports must pass over. The first key that we chose had only 32 bytes for the shortest names, so the job `goodwill` credited it. The comparison with the model found that.
 

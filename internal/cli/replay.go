@@ -47,7 +47,7 @@ func (*replayCommand) Help() string {
 
 Only the calls that were ok run again, since nobody got the others' service. A key is in doubt if such a call would have been declined, or a timer would have emitted other events. Those keys are listed for a person, and get no refund.
 
---refunds writes calls of the method adjust, which pays each key once for an incident, whoever sends them and however often. A later replay takes off what has been paid. See docs/replay.md.
+--refunds writes calls of the method adjust, which pays each key once for a version, whoever sends them, however often, and whichever replays wrote them. A later replay takes off what has been paid. See docs/replay.md.
 
 	rulebook replay --archive /mnt/archive --version 2 --under-version 1 -o diff.jsonl --refunds refunds.jsonl
 	rulebook replay --archive /mnt/archive --version 7 --sheet rates=next.csv --as-sent --by service --from-time 2027-01-08T00:00:00Z`

@@ -176,8 +176,8 @@ func (c *replayCommand) writeRefunds(r *replayReport, found *rerate.Report) erro
 	if total < 0 {
 		return fmt.Errorf("the rules have no total %q. Name one of %q with --total", cmp.Or(c.Total, "money"), found.Totals)
 	}
-	if found.Ongoing {
-		return fmt.Errorf("at index %s those rules are still active, so more may be owed. Roll them back or upgrade, and replay beyond that", count(found.Last))
+	if err := found.CheckRefunds(); err != nil {
+		return err
 	}
 	r.Refunds = new(keysAmount)
 	return writeLines(c.Refunds, found, func(line []byte, d *rerate.Difference) []byte {
@@ -186,8 +186,8 @@ func (c *replayCommand) writeRefunds(r *replayReport, found *rerate.Report) erro
 			return line
 		}
 		r.Refunds.add(refund.Amount)
-		line = refund.Amount.Append(append(schema.AppendString(append(line, `{"account":`...), []byte(refund.Account)), `,"amount":`...), 10)
-		return append(schema.AppendString(append(line, `,"incident":`...), []byte(refund.Incident)), "}\n"...)
+		text, _ := json.Marshal(refund) // It has only strings and a number.
+		return append(append(line, text...), '\n')
 	})
 }
 

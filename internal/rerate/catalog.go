@@ -16,8 +16,9 @@ var signs = [...]int{real: -1, other: 1}
 type course struct {
 	heard    *lifecycle.Catalog
 	catalogs [2]*lifecycle.Catalog
-	replaced bool   // the active version is
-	last     uint32 // the latest that is
+	replaced bool     // the active version is
+	last     uint32   // the latest that is
+	versions []uint32 // all that are, and that have been active since the courses parted
 }
 
 // sameCode reports whether calls and steps come to the same under two catalogs, quotas aside.
@@ -59,6 +60,9 @@ func (w *World) adopt(c *lifecycle.Catalog) error {
 			return err
 		}
 		next.last, next.replaced = v.Number, v.Number == c.Active().Number
+		if next.replaced || w.course != nil && v.Number >= w.course.versions[0] {
+			next.versions = append(next.versions, v.Number)
+		}
 	}
 	if w.course == nil {
 		w.report.FlowTotals = c.Active().Description.Totals

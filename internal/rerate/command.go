@@ -69,13 +69,18 @@ func (k *worker) follow(e *event) error {
 		s := k.open(&e.images[i])
 		matters = matters || !s.zero() || s.Wrote && k.course.awaitsReplacedSteps(s.Before)
 	}
-	account, refunds, err := k.refundIn(e)
-	if err != nil || !matters && !refunds {
-		return err
+	account, refund := k.refundIn(e)
+	if !matters && refund == nil {
+		return nil
+	}
+	takenOff, watched := refund != nil && refund.takenOff, k.course.watched()
+	if takenOff {
+		watched = 0
 	}
 	k.noteSteps(real, e.log)
-	runs := e.method != nil && (e.ok() || k.AsSent) && !refunds && !slices.Contains(k.Without, e.method.Name)
+	runs := e.method != nil && (e.ok() || k.AsSent) && !takenOff && !slices.Contains(k.Without, e.method.Name)
 	var receipt machine.Receipt
+	var err error
 	if runs {
 		receipt, err = k.call()
 	}
@@ -87,11 +92,13 @@ func (k *worker) follow(e *event) error {
 	}
 	if runs {
 		err = cmp.Or(err, k.judge(&receipt))
-	} else if refunds {
-		k.notePaid(account)
+	}
+	if refund != nil {
+		k.notePaid(account, refund)
 	}
 	for i := range k.slots {
 		if s := &k.slots[i]; s.shard != nil {
+			err = cmp.Or(err, k.enter(watched, &s.state, s.before, s.Before, k.report.FlowTotals))
 			if s.set(s.would, s.After); s.found || !s.zero() {
 				s.shard.put(s.Key, s.state)
 			}

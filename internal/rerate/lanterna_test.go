@@ -11,7 +11,6 @@ import (
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/rerate"
 )
 
@@ -115,17 +114,12 @@ func TestARefundOfLanternaIsAsItsModelSaysAndIsPaidOnce(t *testing.T) {
 	}
 	r = must(c.replay(rerate.Options{}, under, 0))
 	rest := refundsOf(r)
-	if want := (model.AdjustArgs{Account: refunds[0].Account, Amount: 1, Incident: strings.Replace(refunds[0].Incident, "version-2@", "version-2.2@", 1)}); len(rest) != 1 || rest[0] != want || r.Refunds != uint64(len(refunds)) {
+	if len(rest) != 1 || rest[0].Account != refunds[0].Account || rest[0].Amount != 1 || !strings.HasPrefix(rest[0].Covers[0], "version-2.2@") || r.Refunds != uint64(len(refunds)) {
 		t.Fatalf("after %d refunds, these are still owed: %v", r.Refunds, rest)
 	}
 	c.call("adjust", rest[0])
 	if r = must(c.replay(rerate.Options{}, under, 0)); refundsOf(r) != nil || len(r.Differences) != len(got) {
 		t.Errorf("%d keys differ, where %d did. These are still owed: %v", len(r.Differences), len(got), refundsOf(r))
-	}
-
-	c.call("adjust", model.AdjustArgs{Account: "0", Amount: 1, Incident: "version-2+3"})
-	if _, err := c.replay(rerate.Options{}, under, 0); err == nil || !strings.Contains(err.Error(), "only a replay of all those versions") {
-		t.Errorf("after a refund for more versions, the error is %v", err)
 	}
 }
 
@@ -159,12 +153,8 @@ func TestAnotherLedgersRefundsNeitherBlockNorCount(t *testing.T) {
 	}
 }
 
-// The incident is named for the whole list of versions, so the rules take these for two.
 func TestReplaysOfOverlappingVersionsPayOnce(t *testing.T) {
-	if known.Bug(t, "she was paid 20000 of the 10000") {
-		return
-	}
-	if testing.Short() {
+	if t.Parallel(); testing.Short() {
 		t.Skip("it compiles two versions of Lanterna")
 	}
 	right := lanterna(t, 2)
@@ -191,7 +181,7 @@ func TestReplaysOfOverlappingVersionsPayOnce(t *testing.T) {
 func refundsOf(r *rerate.Report) (calls []model.AdjustArgs) {
 	for i := range r.Differences {
 		if refund, owed := r.Refund(&r.Differences[i], 0); owed {
-			calls = append(calls, model.AdjustArgs{Account: refund.Account, Amount: refund.Amount.Int64(), Incident: refund.Incident})
+			calls = append(calls, model.AdjustArgs{Account: refund.Account, Amount: refund.Amount.Int64(), Incident: refund.Incident, Covers: refund.Covers, After: refund.After})
 		}
 	}
 	return calls

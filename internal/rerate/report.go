@@ -47,7 +47,7 @@ type Difference struct {
 	Key    string
 	Totals []big.Int // what it would have of each of the report's, less what it has
 	Doubt  string    // why a person must look
-	paid   uint16
+	past   history
 }
 
 func (c *counts) add(more *counts) {
@@ -80,7 +80,7 @@ func (w *World) Finish(m *machine.Machine, attested uint64) (*Report, error) {
 		}
 		r.time = max(r.time, until)
 	}
-	r.Catalog, r.Ongoing, r.versions = w.course.heard, w.course.replaced, w.Versions
+	r.Catalog, r.Ongoing, r.versions = w.course.heard, w.course.replaced, w.course.versions
 	r.Totals = r.Catalog.Active().Description.Totals
 	r.Flows = slices.SortedFunc(maps.Values(r.flows), func(a, b *Flow) int {
 		return cmp.Or(strings.Compare(a.Cause, b.Cause), strings.Compare(a.By, b.By))
@@ -143,7 +143,9 @@ func (k *worker) compare(key string, st state) (d Difference, differs bool, err 
 	actual, now := k.holdRecord(name, k.realAt(name, r.Last)), r.Catalog.Now(r.time)
 	would, err := k.settle(other, st.record(name, actual), now, &st)
 	if stored := actual; err == nil {
-		actual, err = k.settle(real, stored, now, &st)
+		if actual, err = k.settle(real, stored, now, &st); err == nil && !same(stored, actual) {
+			err = k.enter(k.course.watched(), &st, st.record(name, stored), stored, r.Totals)
+		}
 		if !same(stored, actual) && !k.course.replaced && k.course.awaitsReplacedSteps(stored) {
 			st.suspect("it has timers, a job or a conversion of those rules still to run, which a repair could change")
 		}
@@ -151,8 +153,8 @@ func (k *worker) compare(key string, st state) (d Difference, differs bool, err 
 	if st.compareSteps(r.Last); err != nil || same(would, actual) && (!st.inDoubt() || st.spread) {
 		return d, false, err
 	}
-	d = Difference{Key: key, Totals: make([]big.Int, len(r.Totals)), paid: st.paid}
-	err = cmp.Or(k.addShares(d.Totals, r.Totals, would, (*big.Int).Add), k.addShares(d.Totals, r.Totals, actual, (*big.Int).Sub))
+	d.Key = key
+	d.Totals, err = k.gap(would, actual, r.Totals)
 	if u, failed := errors.AsType[*uncounted](err); failed {
 		st.suspect("%v", u)
 		d.Totals, err = make([]big.Int, len(r.Totals)), nil
@@ -160,7 +162,11 @@ func (k *worker) compare(key string, st state) (d Difference, differs bool, err 
 	if !utf8.ValidString(key) {
 		st.suspect("its key is not text, so no file of calls can name it")
 	}
-	if st.inDoubt() {
+	r.endWatch(&st, d.Totals)
+	if slices.ContainsFunc(d.Totals, func(n big.Int) bool { return n.Sign() > 0 }) {
+		r.checkCover(&st)
+	}
+	if d.past = st.pastOrNone(); st.inDoubt() {
 		d.Doubt = st.doubt
 	}
 	return d, true, err

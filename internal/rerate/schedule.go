@@ -39,13 +39,14 @@ type shard struct {
 type state struct {
 	value  []byte
 	layout uint32
-	own    bool   // its entry is not the real one
-	exists bool   // if it is its own
-	paid   uint16 // refunds
-	*notes        // or nil; never changed once it is stored
+	own    bool // its entry is not the real one
+	exists bool // if it is its own
+	watch  watch
+	past   *history // or nil
+	*notes          // or nil; never changed once it is stored
 }
 
-func (s *state) zero() bool { return !s.own && s.paid == 0 && s.notes == nil }
+func (s *state) zero() bool { return !s.own && s.past == nil && s.notes == nil }
 
 // record returns the other course's entry, given the real one.
 func (s *state) record(key []byte, real table.Record) table.Record {

@@ -21,10 +21,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
 - [The reply of `account` moved its Protobuf fields](account-reply-moves-its-fields.md)
+- [An import misread an export of another layout with the same fields](an-export-of-another-layout-is-misread.md)
 - [An interrupted import blamed its file](an-interrupted-import-blames-its-file.md)
 - [The mirror gave an imported total for any time since 1970](imported-totals-reach-back-to-1970.md)
 - [A live data session shut out the calls that another node had stored](live-session-shuts-out-stored-calls.md)
 - [The new rules for reports misjudged three late requests](new-rules-for-reports-misjudge-late-ones.md)
+- [Two replays with overlapping versions refunded twice](overlapping-replays-refund-twice.md)
 - [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
 - [A voter that briefly could not map memory stayed halted](a-voter-without-memory-stays-halted.md)
 - [The time of first sending met other features badly](first-sending-beside-other-features.md)

@@ -28,24 +28,37 @@ func add(tx sdk.Tx[Account], change Change) (Account, error) {
 
 // An Adjustment is what an account is owed after a wrong price. `rulebook replay --refunds` writes these.
 type Adjustment struct {
-	Account  string `rulebook:"required"`
-	Amount   int64  `rulebook:"required"`
-	Incident string `rulebook:"required"`
+	Account  string   `rulebook:"required"`
+	Amount   int64    `rulebook:"required"`
+	Incident string   `rulebook:"required"`
+	Covers   []string // more names that are settled with it, and so cannot be paid again
+	After    []string // incidents that must be settled already
 }
 
-// adjust remembers each payment in an empty record of its own. A job over all accounts should pass over those keys.
+// adjust remembers each name in an empty record of its own. A job over all accounts should pass over those keys.
 func adjust(tx sdk.Tx[Account], owed Adjustment) (Account, error) {
 	account, _ := tx.Get(owed.Account)
-	note := "the incident " + owed.Incident + " is settled for the account " + owed.Account
-	if _, settled := tx.Get(note); settled {
-		return *account, errors.New("already_adjusted")
+	note := func(name string) string {
+		return "the incident " + name + " is settled for the account " + owed.Account
+	}
+	for _, name := range append(owed.Covers, owed.Incident) {
+		if _, settled := tx.Get(note(name)); settled {
+			return *account, errors.New("already_adjusted")
+		}
+	}
+	for _, name := range owed.After {
+		if _, settled := tx.Get(note(name)); !settled {
+			return *account, errors.New("out_of_turn")
+		}
 	}
 	if owed.Amount <= 0 || account.Balance+owed.Amount < account.Balance {
 		return *account, errors.New("bad_amount")
 	}
 	account.Balance += owed.Amount
 	tx.Put(owed.Account, account)
-	tx.Put(note, &Account{})
+	for _, name := range append(owed.Covers, owed.Incident) {
+		tx.Put(note(name), &Account{})
+	}
 	return *account, nil
 }
 

@@ -90,7 +90,7 @@ func scriptOf(document string) string {
 
 var (
 	// What differs from run to run: in an answer, and in a line for people.
-	varyingJSON = regexp.MustCompile(`"(index|history|time)":[^,]*|@[0-9a-f]{8}"`)
+	varyingJSON = regexp.MustCompile(`"(index|history|time)":[^,]*|@[0-9a-f]{8}(/[0-9a-f]{12})?"`)
 	varyingText = regexp.MustCompile(`(?i)(version )?\b[0-9a-f]*[0-9][0-9a-f,.:-]*|\b[a-f]{8}\b`)
 )
 

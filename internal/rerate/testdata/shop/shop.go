@@ -83,6 +83,51 @@ func leave(tx sdk.Tx[Account], o Order) (struct{}, error) {
 	return struct{}{}, nil
 }
 
+// bundle gives units for nothing, but only at the right price of 1.
+func bundle(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	if a, _ := tx.Get(o.Account); term("price") == 1 {
+		a.Bought += o.Amount
+		tx.Put(o.Account, a)
+	}
+	return struct{}{}, nil
+}
+
+// use takes a unit from the bundles, or else charges for it. So what one version withheld, a later one charges for.
+func use(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	a, _ := tx.Get(o.Account)
+	if a.Bought > 0 {
+		a.Bought--
+	} else {
+		a.Balance -= 5 * term("price")
+	}
+	tx.Put(o.Account, a)
+	return struct{}{}, nil
+}
+
+type Adjustment struct {
+	Account, Incident string
+	Amount            int64
+	Covers, After     []string
+}
+
+func adjust(tx sdk.Tx[Account], owed Adjustment) (struct{}, error) {
+	note := func(name string) string {
+		return "the incident " + name + " is settled for the account " + owed.Account
+	}
+	for _, name := range append(owed.Covers, owed.Incident) {
+		if _, settled := tx.Get(note(name)); settled {
+			return struct{}{}, errors.New("already_adjusted")
+		}
+		tx.Put(note(name), &Account{})
+	}
+	for _, name := range owed.After {
+		if _, settled := tx.Get(note(name)); !settled {
+			return struct{}{}, errors.New("out_of_turn")
+		}
+	}
+	return struct{}{}, move(tx.At(owed.Account), owed.Amount)
+}
+
 func look(view sdk.View[Account], o Order) (Account, error) {
 	view.Get(o.To)
 	a, _ := view.Get(o.Account)
@@ -115,6 +160,7 @@ func Register(layout uint32) {
 		Methods: []sdk.Method[Account]{
 			sdk.Write("topup", "", topup), sdk.Write("charge", "", charge), sdk.Write("transfer", "", transfer),
 			sdk.Write("set", "", set), sdk.Write("leave", "", leave), sdk.Read("look", "", look),
+			sdk.Write("bundle", "", bundle), sdk.Write("use", "", use), sdk.Write("adjust", "", adjust),
 		},
 		Totals: []sdk.Total[Account]{sdk.Sum("money", func(a *Account) int64 { return a.Balance })},
 		Parts:  []sdk.Part{terms, renewed, renewal.Runs(renew), sdk.Job(accounts, "gift", "", func(e sdk.Entry, _ struct{}) { move(e, term("gift")) })},
