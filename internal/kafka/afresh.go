@@ -29,7 +29,7 @@ type Notes interface {
 	FindTopic(ctx context.Context, topic string) (note string, found bool, err error)
 }
 
-// A note is what must outlast a topic's cursors.
+// A note is the part of a cursor that the cluster keeps too, so that it outlasts the loss of the topic's cursors.
 type note struct {
 	From   uint64 `json:"from"`
 	Split  int64  `json:"split_from,omitempty"`
@@ -123,10 +123,12 @@ func (e *Exporter) tryNote(ctx context.Context, text string) error {
 	return err
 }
 
-// splitFrom returns form.Split for a topic that has neither a cursor nor a note. It may have been lost whole, and had lines that nobody could note.
+// splitFrom returns form.Split for a topic that has neither a cursor nor a note. Such a topic may be new. It may also be an old one
+// that the brokers have lost, and whose exporter could leave no note.
 //
-// In a cluster that began with notes, every exporter splits every line. One that was raised may still have a topic of whole lines.
-// There, only a topic that has just begun splits any, only if it can be noted, and only those that are logged from now on.
+// In a cluster that began at format level 5 or above, every exporter splits every line of steps. A cluster that was raised to that level
+// may still have a topic of whole lines. There, a topic splits lines only if it has just begun and the cluster can keep a note of it,
+// and it splits only the lines that are logged from now on.
 func (e *Exporter) splitFrom(ctx context.Context, justBegun bool) int64 {
 	if e.Notes == nil {
 		return 0

@@ -43,17 +43,17 @@ type series struct {
 	LiftedIn string `json:"lifted_in,omitempty"`
 }
 
-// A form is what a topic's past means for its next records.
+// A form holds what the exporter must know of a topic's past in order to make its next records.
 type form struct {
 	Reset string `json:"reset,omitempty"` // see resetHeader
 	// Split is the logged time from which each key's steps have a record of their own, or 0 for never.
-	// A line that may have gone whole must do so again, since consumers would not know its parts for repeats.
+	// A line that may once have been sent as one record must be sent so again, since consumers would not recognize its parts as repeats.
 	Split int64  `json:"split_from,omitempty"`
 	Lifts []lift `json:"lifts,omitempty"`
 	Doubt *doubt `json:"doubt,omitempty"`
 }
 
-// A witness is a record that the brokers have acknowledged.
+// A witness is a record that the brokers have acknowledged. The exporter reads it back later, to learn whether they have lost it.
 type witness struct {
 	Offset int64  `json:"offset"`
 	Order  string `json:"order"`

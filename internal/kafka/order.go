@@ -15,11 +15,12 @@ import (
 	"example.com/rulebook/client"
 )
 
-// A new history's writes may be logged earlier than those that it has lost, and consumers would take them for repeats.
-// So their order is lifted. But a write that both histories share must keep its order, or it would count twice.
+// After an override, the new history's writes may be logged earlier than the writes that were lost. Their header "order" would then
+// be lower, and consumers would take them for repeats. So the exporter adds an offset to it, which we call a lift.
+// But a write that both histories share must keep its order, or consumers would count it twice.
 //
-// A reset therefore looks up the first write that the topic has after its index, and keeps that in the cursor.
-// If the new history's first write is another, the two have parted, and all from there on is new.
+// A reset therefore looks up the first write that the topic has after the reset's index, and keeps that in the cursor.
+// If the new history's first write is a different one, the two histories have parted, and every write from there on is new.
 // Every exporter decides that alike, whatever the topic holds by then. See journal/bugs/slow-clock-lowers-kafka-order.md.
 
 // A rank is the time and the index in an order.
@@ -34,19 +35,19 @@ func parseRank(order string) (r rank) {
 	return r
 }
 
-// A lift puts the writes after an index just above the lost ones, a nanosecond apart for each millisecond of logged time.
-// So they stay distinct, and once logged time has passed the lost writes it does no harm to forget the lift.
+// A lift is an offset that puts the order of the writes after an index just above that of the lost writes. It then advances by a nanosecond
+// for each millisecond of logged time. So the orders stay distinct, and once logged time has passed the lost writes, it does no harm to forget the lift.
 type lift struct {
 	After uint64 `json:"after"`
 	Base  int64  `json:"base"`
 }
 
-// A doubt is a lift that waits for the first write after its index.
+// A doubt is a lift that may turn out to be needed. We decide when the new history's first write after its index arrives: see decide.
 type doubt struct {
 	After uint64 `json:"after"`
 	Of    string `json:"of"`              // the history that the topic had
 	Sent  rank   `json:"sent"`            // a write that the topic has after that
-	First bool   `json:"first,omitempty"` // and its history had none in between
+	First bool   `json:"first,omitempty"` // the topic's history had no write between After and Sent
 	Above int64  `json:"above"`           // the highest time in the topic
 
 	unsure bool // that write may have been sent under another filter, so only the source can say whether it is lost
@@ -62,7 +63,8 @@ func (f *form) rankOf(w *feed.Write) rank {
 	return r
 }
 
-// decide takes each write that gets a record, in order.
+// decide must be called for each write that gets a record, in order. At the first write after a doubt's index, it ends the doubt.
+// It adds a lift if the histories have parted, and that write's order would not be above those in the topic.
 func (f *form) decide(w *feed.Write, history string) {
 	d := f.Doubt
 	if d == nil || w.Index <= d.After {
@@ -117,7 +119,7 @@ func (a *attempt) lastRecords(ctx context.Context) (map[int32]*kgo.Record, error
 	return records, err
 }
 
-// guessedFlags are no exporter's, so the source must confirm any doubt that rests on them.
+// guessedFlags stands for the flags of a cursor that was lost. It matches no exporter's flags, so the source must confirm any doubt that rests on such a cursor.
 const guessedFlags = "unknown"
 
 // guessCursor takes the partitions' last records, and stands in for a lost cursor in findDoubt. It has no history if none is an exporter's.
@@ -182,7 +184,7 @@ func (a *attempt) findDoubt(ctx context.Context, saved cursor, after uint64) (*d
 	return d, nil
 }
 
-// confirmDoubt drops one that is unsure, unless the source shows that its history lacks the write that was sent.
+// confirmDoubt drops a doubt that is unsure, unless the source shows that its history lacks the write that was sent.
 func (e *Exporter) confirmDoubt(ctx context.Context) error {
 	d := e.at.Doubt
 	if d == nil || !d.unsure {
@@ -221,7 +223,7 @@ func (e *Exporter) sourceLacks(ctx context.Context, sent rank) (bool, error) {
 	return false, nil
 }
 
-// An edge is where a partition passes an index. Repeats can make several, so only the follows header proves that none is missed.
+// An edge is where a partition's records go from at most some index to above it. Repeats can make several edges, so only the follows header proves that none is missed.
 type edge struct {
 	before string // the order of the record before
 	next   *kgo.Record

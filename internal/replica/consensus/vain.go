@@ -1,7 +1,16 @@
 package consensus
 
-// An override is in vain if its founder draws an era, and the other voters then serve without it. Its return must neither
-// change the history's name, nor leave an era that nobody can own up to. So a disk keeps notes on the eras of which it has no batch.
+// An override begins when one voter, its founder, draws a new era and asks for votes in it (see founding.go). The override is
+// "in vain" if no batch of that era is ever written, as when the founder is cut off and the other voters go on serving without it.
+// The founder's disk still has a term of the new era, and so may the disks of those who heard from it. That brings two dangers:
+//
+//   - If such a voter returned and spread its term, a cluster that has lost nothing would take a new history. So a voter keeps
+//     an era to itself if only a vouch called for it, and gives the era up once it sees a majority serve without it.
+//   - Voters that have an era's term and none of its batches cannot tell an interrupted override from the loss of a whole history.
+//     They wait for an operator, unless the founder tells them that it wrote nothing (see ownUp). So a founder that gives up
+//     an era must remember that it drew it.
+//
+// Both facts must outlast a restart. So a voter saves a note of each, for the eras of which it has no batch.
 
 import (
 	"slices"
@@ -9,18 +18,19 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A note is saved as the mark of an era that no term can have, so an earlier release keeps it and gives it no meaning.
+// A note is an era with one of these bits set. It is saved among the history's marks, as an era that no term can have,
+// so an earlier release keeps it and gives it no meaning.
 const (
-	drawnForAVouch Era = 1 << 62 // and not for a resolve, which may have changed results
-	givenUp        Era = 1 << 63
+	drawnForAVouch Era = 1 << 62 // a vouch called for the era. A resolve is different, since it may have changed results
+	givenUp        Era = 1 << 63 // this voter drew the era, and left it with no batch
 )
 
 type notes []Era
 
-// mostNotes bounds them, since each is in every save. A founder whose requests for votes are lost draws an era every few seconds.
+// mostNotes bounds the notes, since each is in every save. A founder whose requests for votes are lost draws an era every few seconds.
 const mostNotes = 32
 
-// splitNotes takes them out of a history that was saved.
+// splitNotes takes the notes out of a history that was saved.
 func splitNotes(saved History) (h History, found notes) {
 	h, h.Marks = saved, nil
 	for _, m := range saved.Marks {
@@ -42,7 +52,7 @@ func (h History) withNotes(all notes) History {
 
 func (n *Node) noted(kind Era) bool { return slices.Contains(n.notes, kind|EraOf(n.hard.Term)) }
 
-// note drops those on eras that a final batch has left behind.
+// note saves a note. It drops those on the era of the last committed batch, and on earlier eras.
 func (n *Node) note(note Era) {
 	final := EraOf(n.log.position(n.hard.Commit).Term)
 	n.notes = append(slices.DeleteFunc(n.notes, func(old Era) bool { return old == note || old&^(drawnForAVouch|givenUp) <= final }), note)
@@ -50,17 +60,17 @@ func (n *Node) note(note Era) {
 	n.save(Write{History: new(n.history)})
 }
 
-// noteGivingUp comes before this voter leaves its era of its own accord.
+// noteGivingUp must be called before this voter leaves its era of its own accord.
 func (n *Node) noteGivingUp() {
 	if n.foundedInVain() {
 		n.note(givenUp | EraOf(n.hard.Term))
 	}
 }
 
-// hasNoEraToSpread reports whether a further era, if a vouch calls for it, stands for nothing else.
+// hasNoEraToSpread reports whether this voter has no unfinished override but a vouch. Only then may it give up a further era that a vouch calls for.
 func (n *Node) hasNoEraToSpread() bool { return !n.MissedOverride() || n.vouchedInVain() }
 
-// filterNoting is filter. It notes an era that this voter takes from one who passes for vouched.
+// filterNoting calls filter. If this voter thereby takes a new era from a peer that an operator has vouched for, it notes that a vouch called for that era.
 func (n *Node) filterNoting(p Packet) {
 	era := EraOf(p.Raft.GetTerm())
 	onlyVouched := p.Standing.onOperatorsWord() && era > EraOf(n.hard.Term) && !fromLeader(p.Raft) && n.hasNoEraToSpread()
@@ -81,8 +91,9 @@ func (n *Node) vouchedInVain() bool {
 	return n.noted(drawnForAVouch) && n.MissedOverride() && n.Standing() != Blank
 }
 
-// keepsEraFrom reports whether a voter with such an era withholds a message from one that lacks it. The other would take the era if it
-// had no leader just then, or if this one had restarted. So, but for the founder's campaign, it first listens for a majority that needs no override.
+// keepsEraFrom reports whether this voter, with an era that only a vouch called for, withholds a message from a voter that lacks that era.
+// The other would take the era if it had no leader just then, or if this one had restarted. So this voter first listens for a majority
+// that needs no override. Only the founder's own requests for votes go out at once.
 func (n *Node) keepsEraFrom(voter int, m *raftpb.Message) bool {
 	campaign := m.GetType() == raftpb.MsgVote && !OwnsUp(m)
 	return n.vouchedInVain() && !campaign && n.unopposed < outcastTicks && EraOf(n.peers[voter].term) < EraOf(n.hard.Term)
