@@ -4,7 +4,7 @@ A model read the documents of release 1.3.0 against each other, and against the 
 
 | Subject | What was done |
 |---|---|
-| The cluster stops only for a fork | An absent archiver no longer stops it. The waits after a power cut, with clocks in doubt, and at a schedule that no majority can run [remain](../docs/guarantees.md#the-cluster-can-stop), since going on could lose answers or charge old prices |
+| The cluster stops only for a fork | An absent archiver no longer stops it. The waits after a power cut, with clocks in doubt, and at a schedule that no majority can run [remain](../docs/limits.md#the-cluster-can-stop), since going on could lose answers or charge old prices |
 | A thousand machines, and the targets of speed | Still listed as unmet |
 | Reads that may be taken back | No answer rests on a step that is not stored. The counts of rows and timers are still one replica's, as all of a status is |
 | Results that depend on the processor at level 3 | That level is no longer served |

@@ -5,7 +5,7 @@
 // run together, and can be rolled back, until an operator raises the level at one index.
 //
 // A released level never changes, and the fixtures in internal/proof/levels hold it to that. To change a format, add a
-// level here, and a Behaviour that the change depends on. docs/levels.md has the steps.
+// level here, and a Behaviour that the change depends on. docs/releasing.md has the steps.
 package release
 
 import (
@@ -26,7 +26,7 @@ const (
 	First = 1
 	// ChangingVoters keeps the list of voters in the state, and lets it change.
 	ChangingVoters = 2
-	// Mended corrects results, hashes and formats that the levels before it got wrong. docs/levels.md lists them.
+	// Mended corrects results, hashes and formats that the levels before it got wrong. docs/older-releases.md lists them.
 	Mended = 3
 )
 

@@ -6,7 +6,7 @@
 // One goroutine at a time, the loop, calls a Replica's methods. Slow work goes to a lane,
 // and its result comes back to the loop.
 //
-// docs/glossary.md defines the words used here. This package is the wiring.
+// docs/glossary.md and ARCHITECTURE.md define the words used here. This package is the wiring.
 // Each part below it owns its own state:
 //
 //	loop        ticks and lanes

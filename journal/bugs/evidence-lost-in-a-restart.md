@@ -7,7 +7,7 @@
 **Cause.** Since [excusal needs evidence](price-of-an-excusal.md), each process had only what it had seen itself.
 
 **Fix.** A voter's reports list the boots that it knows to have ended. Another takes that word only for a voter that it has never heard, and only if its latest roll names that boot.
-At first the field was sent only from format level 3. But a report is JSON, and [may gain fields](../../docs/levels.md#changing-a-format) at any level.
+At first the field was sent only from format level 3. But a report is JSON, and [may gain fields](../../docs/releasing.md#changing-a-format) at any level.
 We gave the code of releases 1.0.0 and 1.1.0 a packet with the field and one without, and each read both as the same. Their leaders excuse any silent voter, so the rolls that result are nothing new to them.
 
 **Test.** `evidence-outlives-a-restart.txt` failed without the fix. The planted bug is `evidence-kept-to-oneself`. `evidence-outlives-a-restart-at-level-2.txt` failed while the field needed level 3.

@@ -15,7 +15,7 @@
 
 **Why no cursor is enough.** Say that the last write sent had index 10 and second 60, and the new history has a write at index 9 and second 2. If the old one had it too, it must keep its `order`. If that had a read there, it must be raised. The cursor and the feed are the same in both cases.
 
-**Why the voters cannot mend it.** Of four voters, one clock is an hour behind the rest. If it is slow, their time should jump to the other three. If those are fast, it [must not](../../docs/guarantees.md#four-of-the-seven-clocks-must-be-right). Nothing that they hold tells which, since they have lost the later writes.
+**Why the voters cannot mend it.** Of four voters, one clock is an hour behind the rest. If it is slow, their time should jump to the other three. If those are fast, it [must not](../../docs/limits.md#four-of-the-seven-clocks-must-be-right). Nothing that they hold tells which, since they have lost the later writes.
 
 **What we tried next.** We built three more exporters, and ran each against a consumer that follows the document. Each mends the slow clock, and then wrongs that consumer, who is safe today. So none was kept.
 

@@ -11,7 +11,7 @@ None of these gaps turned out to hide a bug.
 | One step of the drill's wall clock excused every later alarm with "clock" in it | It excuses only the alarm of a wrong clock, if that begins with a step and ends within ten seconds of one |
 | No test limited the wait when the leader is lost in a change of voters. One command had taken 1,174 ms, [on a host with a load of up to 700](../changing-the-voters.md) | `TestLosingTheLeaderInAChangeOfVotersCostsUnderASecond` loses it every 10 ms of three kinds of change, in three ways, in simulated time. Real processes still have a limit only with `-longest-wait` |
 
-A few seeds of `TestWideReckless` fail through no bug: 54, 155 and 156 did, of the first 900. A restart undoes a vouch, and all the voters then hold an election on a majority of old disks, which [may go unnoticed](../../docs/guarantees.md#what-is-not-promised).
+A few seeds of `TestWideReckless` fail through no bug: 54, 155 and 156 did, of the first 900. A restart undoes a vouch, and all the voters then hold an election on a majority of old disks, which [may go unnoticed](../../docs/limits.md).
 The test now watches for such an election, and after one it fails only on a panic. 59 of those 900 had one.
 
 **Who found it.** An independent review of release 1.1.0 listed the gaps of the restore, the clock and the wait. Who found the others was not recorded.

@@ -17,7 +17,7 @@
 // The archives of the earlier levels are in cmd/rulebook/testdata/stored.
 //
 // The tests fail if this binary reads, runs, hashes or writes any of it in another way. The cure is never to
-// record a released level again. Make the change part of a new level, as docs/levels.md says, and record that one:
+// record a released level again. Make the change part of a new level, as docs/releasing.md says, and record that one:
 //
 //	go test ./internal/proof/levels -record N
 //

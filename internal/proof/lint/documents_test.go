@@ -117,9 +117,11 @@ func TestGuaranteesNameWhatExists(t *testing.T) {
 			known = append(known, matches(testName, text(t, name))...)
 		}
 	}
-	for _, name := range matches(evidence, text(t, "docs/guarantees.md")) {
-		if !slices.Contains(known, name) {
-			t.Errorf("docs/guarantees.md rests on %s, which does not exist", name)
+	for _, page := range []string{"docs/guarantees.md", "docs/limits.md"} {
+		for _, name := range matches(evidence, text(t, page)) {
+			if !slices.Contains(known, name) {
+				t.Errorf("%s rests on %s, which does not exist", page, name)
+			}
 		}
 	}
 }
