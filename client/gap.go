@@ -4,8 +4,13 @@ import "time"
 
 // A message costs far more than a command in it, so a busy replica asks for a gap between messages.
 
-// peakMemory is about how long a client remembers the most calls that it had at once.
-const peakMemory = 500 * time.Millisecond
+const (
+	// A gap ends once worthSending commands wait, since the message then adds little to what each costs.
+	// So a busy client, such as a gateway, hardly feels a gap that is meant for a thousand quiet ones.
+	worthSending = 16
+	// peakMemory is about how long a client remembers the most calls that it had at once.
+	peakMemory = 500 * time.Millisecond
+)
 
 // gapAfter returns how long to wait after the message that has just been filled. It is at
 // most half of the usual wait, so a caller that waits for each answer is never held up.
@@ -19,29 +24,29 @@ func (c *Client) gapAfter(l *link) time.Duration {
 
 // leastGapAfter returns how long to wait even so, unless the callers all come to wait meanwhile.
 func (l *link) leastGapAfter() time.Duration {
-	select {
-	case <-l.hurry: // which was for this message
-	default:
-	}
+	unsignal(l.hurry) // Both were for this message.
+	unsignal(l.enough)
 	if len(l.queue) > 0 {
 		return 0
 	}
 	return l.leastGap
 }
 
-// pause waits out both gaps.
+// pause waits out both gaps, or until enough commands have gathered.
 func (l *link) pause(timer *time.Timer, gap, least time.Duration) {
-	if least > gap {
-		began := time.Now()
-		timer.Reset(least)
+	if gap <= 0 && least <= 0 {
+		return
+	}
+	began := time.Now()
+	for timer.Reset(max(gap, least)); ; timer.Reset(gap - time.Since(began)) {
 		select {
+		case <-l.hurry:
+		case <-l.enough:
+			return
 		case <-timer.C:
 			return
-		case <-l.hurry:
-			gap -= time.Since(began)
 		}
 	}
-	time.Sleep(gap)
 }
 
 // peak is the most calls that a client has lately had at once. Callers that wait for each answer

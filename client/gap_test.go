@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -52,7 +53,7 @@ func TestTheLeastGapHoldsUpOnlyCallersWhoDoNotWait(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			d := newDesk(t)
 			l := d.link
-			l.ctx, l.wake, l.hurry = t.Context(), make(chan struct{}, 1), make(chan struct{}, 1)
+			l.ctx, l.wake, l.hurry, l.enough = t.Context(), make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 			d.clock.set(1, time.Now())
 			d.preferred = []Replica{{}}
 			d.hear(l, &api.Answers{Descriptions: map[uint32][]byte{1: []byte(`{"name": "bank", "layout": 1, "record": {"kind": "struct"},
@@ -87,6 +88,31 @@ func TestTheLeastGapHoldsUpOnlyCallersWhoDoNotWait(t *testing.T) {
 	if messages, commands := run(200, func() time.Duration { return rand.N(time.Second) }); messages > 100 || commands < 250 {
 		t.Errorf("%d calls that came at random took %d messages", commands, messages)
 	}
+}
+
+func TestAGapEndsOnceAMessageIsWorthSending(t *testing.T) {
+	const gap, between = 25 * time.Millisecond, 100 * time.Microsecond
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t)
+		l := d.link
+		l.ctx, l.wake, l.enough, l.leastGap = t.Context(), make(chan struct{}, 1), make(chan struct{}, 1), gap
+		var sizes []int
+		go d.write(l, func(m *api.Commands) error {
+			sizes = append(sizes, len(m.Commands))
+			return nil
+		})
+		for range 1 + 3*worthSending + 2 {
+			d.mu.Lock()
+			d.offer(1)
+			d.mu.Unlock()
+			time.Sleep(between)
+		}
+		time.Sleep(3 * gap)
+		synctest.Wait()
+		if want := []int{1, worthSending, worthSending, worthSending, 2}; !slices.Equal(sizes, want) {
+			t.Errorf("the messages held %v commands, and not %v", sizes, want)
+		}
+	})
 }
 
 func TestOverlappingCallsShareTheStemOfTheirIDs(t *testing.T) {
