@@ -9,23 +9,28 @@ import (
 // Refusals are therefore read and written in batches, and callers who offer more cause no more system calls.
 const restAfterRefusal = 100 * time.Millisecond
 
+// worthReading holds some sixteen small calls. A read then adds little to what each costs, so a longer gap would only delay them.
+const worthReading = 4 << 10
+
 // spaced is a socket that is read at most once in each gap, for HTTP/2 callers, who cannot be asked to leave one.
 //
 // Requests then gather in the socket, and share a system call, a goroutine's waking and a batch. So their
 // answers share a packet too. It lies beneath TLS, which would hand on what has gathered one record at a time.
-// A caller that sends less often than that never waits.
+// A caller that sends less often than that never waits, and a busy one only until its requests are worth reading.
 type spaced struct {
 	net.Conn
 	gap       *gap // nil until the connection is known to need it
 	emptiedAt time.Time
-	refused   bool // a call since then, by the connection's reader
+	bytes     int           // read since then
+	fillsIn   time.Duration // the time in which worthReading came, at the pace before then
+	refused   bool          // a call since then, by the connection's reader
 }
 
 func (s *spaced) Read(b []byte) (int, error) {
 	if s.gap == nil {
 		return s.Conn.Read(b)
 	}
-	length := s.gap.imposed()
+	length := min(s.gap.imposed(), s.fillsIn)
 	if s.refused {
 		length = restAfterRefusal
 	}
@@ -33,8 +38,10 @@ func (s *spaced) Read(b []byte) (int, error) {
 		time.Sleep(time.Until(s.emptiedAt.Add(length)))
 	}
 	n, err := s.Conn.Read(b)
-	if n < len(b) {
-		s.emptiedAt, s.refused = time.Now(), false
+	if s.bytes += n; n < len(b) {
+		now := time.Now()
+		s.fillsIn = min(now.Sub(s.emptiedAt), longestGap) * worthReading / time.Duration(max(s.bytes, 1))
+		s.emptiedAt, s.bytes, s.refused = now, 0, false
 		s.gap.heard()
 	}
 	return n, err

@@ -43,3 +43,23 @@ func TestASocketIsReadOnceInEachGapUnlessItIsFull(t *testing.T) {
 		read("the one after that", 2*time.Millisecond)
 	})
 }
+
+func TestABusySocketWaitsOnlyUntilItIsWorthReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fillsIn = 2 * time.Millisecond
+		socket, g := new(eager), new(gap)
+		g.reviewing.Lock()
+		g.length.Store(int64(longestGap))
+		g.wait.Store(int64(time.Second))
+		s, room := &spaced{Conn: socket, gap: g}, make([]byte, 1<<20)
+		socket.waiting = int(worthReading * longestGap / fillsIn)
+		s.Read(room)
+		socket.waiting = worthReading
+		for range 3 {
+			began := time.Now()
+			if s.Read(room); time.Since(began) != fillsIn {
+				t.Errorf("a read took %v, and not %v", time.Since(began), fillsIn)
+			}
+		}
+	})
+}
