@@ -58,7 +58,7 @@ A key's movements add up to its shares because every change of either the entry 
 - **An upgrade may redefine a total and store nothing.** Only a scan finds that, and the machine can be scanned only between segments. Counting the old way until then was simpler, but would have booked half a second of calls in the old unit.
   So the recount remembers the entries that change meanwhile. An upgrade that converts needs none: an entry is counted by the last version with its layout, and its conversion shows any difference.
 - **The first state, a gap and a restore are one operation.** It counts every entry, and books whatever differs from the database's sums.
-- **Nothing in a new archive says where it parts from the old.** So the mirror sets aside every row after the new archive's first snapshot, and takes one out again if the same row comes.
+- **A new archive may begin before the histories part, or after.** The mirror sets aside every row after its first snapshot, or after [the landmark](bugs/a-late-archive-leaves-lost-rows-in-the-mirror.md) in that, and takes one out again if the same row comes.
 
 ## Smaller choices
 

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"example.com/rulebook/internal/machine/codec"
@@ -12,7 +14,7 @@ const mostLandmarks = 32
 // A Landmark is the running hash at the index where the log passed into another era.
 // It ties the results in an earlier history's archive to this state, long after the log between them is gone.
 //
-// Landmarks are in snapshots from level 5 on, but in no digest, since only a replica notes them.
+// Landmarks are in snapshots from level 5 on, but in no digest, since the commands do not show them.
 type Landmark struct {
 	Era, Index uint64
 	Chain      [16]byte
@@ -26,6 +28,12 @@ func (m *Machine) NoteLandmark(l Landmark) {
 	if n := len(m.landmarks); n == 0 && l.Era != 0 || n > 0 && l.Era != m.landmarks[n-1].Era {
 		m.landmarks = append(slices.Clip(m.landmarks[max(n+1-mostLandmarks, 0):]), l)
 	}
+}
+
+// NoteRestore marks where a new cluster goes on from this state. In place of an era it has a hash of that cluster's id, above any era.
+func (m *Machine) NoteRestore(cluster string) {
+	id := sha256.Sum256([]byte(cluster))
+	m.NoteLandmark(Landmark{Era: 1<<63 | binary.LittleEndian.Uint64(id[:]), Index: m.index, Chain: m.Chain()})
 }
 
 func (m *Machine) rewindLandmarks(index uint64) {

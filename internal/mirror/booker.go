@@ -77,9 +77,9 @@ func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- 
 
 func (b *booker) commit(ctx context.Context, group []*batch) error {
 	last := group[len(group)-1]
-	history, movements, hours, err := gather(group)
+	all, err := gather(group)
 	if err == nil {
-		err = makePartitions(ctx, b.session, hours)
+		err = makePartitions(ctx, b.session, all.hours)
 	}
 	if err != nil {
 		return err
@@ -89,7 +89,7 @@ func (b *booker) commit(ctx context.Context, group []*batch) error {
 		if err := b.move(ctx, tx, last); err != nil {
 			return err
 		}
-		if err := b.writeRows(ctx, tx, history, movements); err != nil {
+		if err := b.writeRows(ctx, tx, all); err != nil {
 			return err
 		}
 		if b.at.index < b.lostTo {
@@ -121,9 +121,11 @@ func (b *booker) commit(ctx context.Context, group []*batch) error {
 func (b *booker) move(ctx context.Context, tx pgx.Tx, last *batch) error {
 	from, to := b.at, last.to
 	moved, err := tx.Exec(ctx, `UPDATE mirror SET origin = $1, cluster = $2, history = $3, era = $4, index = $5, time = $6, hash = $7, version = $8, complete_before = $9,
+		landmarks = $13, recounted = $14,
 		history_from = least(history_from, $6), movements_from = least(movements_from, $6)
 		WHERE origin IS NULL AND $10 = '' OR history = $10 AND index = $11 AND hash = $12`,
-		to.origin, to.cluster, to.history, to.era, to.index, to.time, to.hash[:], last.catalog.Active().Number, last.completeBefore, from.history, from.index, from.hash[:])
+		to.origin, to.cluster, to.history, to.era, to.index, to.time, to.hash[:], last.catalog.Active().Number, last.completeBefore, from.history, from.index, from.hash[:],
+		to.landmarks, to.recounted)
 	if err == nil && moved.RowsAffected() != 1 {
 		return errOvertaken
 	}
@@ -133,38 +135,50 @@ func (b *booker) move(ctx context.Context, tx pgx.Tx, last *batch) error {
 	return err
 }
 
-// gather waits for the rows of some batches.
-func gather(group []*batch) (history, movements [][]byte, hours []time.Time, err error) {
+// gathered is the rows of some batches.
+type gathered struct {
+	history, lateHistory, movements [][]byte
+	hours                           []time.Time
+}
+
+// gather waits for them.
+func gather(group []*batch) (all gathered, err error) {
 	for _, batch := range group {
 		for _, r := range batch.rows {
 			if r.done != nil {
 				<-r.done
 			}
 			if r.err != nil {
-				return nil, nil, nil, r.err
+				return all, r.err
 			}
-			if hours = append(hours, r.hours...); len(r.history) > 0 {
-				history = append(history, r.history)
+			if all.hours = append(all.hours, r.hours...); r.late {
+				all.lateHistory = append(all.lateHistory, r.history)
+			} else if len(r.history) > 0 {
+				all.history = append(all.history, r.history)
 			}
 			if len(r.movements) > 0 {
-				movements = append(movements, r.movements)
+				all.movements = append(all.movements, r.movements)
 			}
 		}
 		if batch.census != nil {
-			hours = append(hours, batch.to.time)
+			all.hours = append(all.hours, batch.to.time)
 		}
 	}
-	return history, movements, hours, nil
+	return all, nil
 }
 
-// writeRows has the lanes commit the history, while it books the movements.
-func (b *booker) writeRows(ctx context.Context, tx pgx.Tx, history, movements [][]byte) error {
+// writeRows has the lanes commit the history, while it books the movements. Late rows go with those, since the next start would not delete them.
+func (b *booker) writeRows(ctx context.Context, tx pgx.Tx, rows gathered) error {
+	history, movements := rows.history, rows.movements
 	var all errgroup.Group
 	for i, share := range slices.Collect(slices.Chunk(history, max((len(history)+len(b.lanes)-1)/len(b.lanes), leastChunks))) {
 		all.Go(func() error { return copyIn(ctx, b.lanes[i], "history ("+historyColumns+")", share...) })
 	}
 	all.Go(func() (err error) {
-		if len(movements) > 0 {
+		if len(rows.lateHistory) > 0 {
+			err = copyIn(ctx, tx.Conn(), "history ("+historyColumns+")", rows.lateHistory...)
+		}
+		if len(movements) > 0 && err == nil {
 			if err = copyIn(ctx, tx.Conn(), "fresh ("+movementColumns+")", movements...); err == nil {
 				_, err = tx.Exec(ctx, bookSQL)
 			}

@@ -15,6 +15,7 @@ type Break struct {
 	Cause        string    `json:"cause"`
 	LeftIndex    uint64    `json:"left_index"`
 	LeftTime     time.Time `json:"left_time"`
+	KeptIndex    uint64    `json:"kept_index"` // after which it has no row until ResumedIndex
 	ResumedIndex uint64    `json:"resumed_index"`
 	ResumedTime  time.Time `json:"resumed_time"`
 	Lost         uint64    `json:"lost"`      // rows of history that were set aside
@@ -28,6 +29,9 @@ func (b Break) String() string {
 	if b.Cause == causeRestore {
 		text = fmt.Sprintf("a restore or an override took the ledger from index %s to %s of another history, at %s, and history_lost has %s that it undid",
 			words.Count(b.LeftIndex), words.Count(b.ResumedIndex), b.ResumedTime.Format(time.RFC3339), words.Counted(b.Lost, "row"))
+		if b.KeptIndex < b.ResumedIndex {
+			text += fmt.Sprintf(". The archive lacks that history's commands from index %s up to there", words.Count(b.KeptIndex+1))
+		}
 	}
 	return fmt.Sprintf("%s. The cause %s books the difference in %s", text, b.Cause, words.Counted(b.Corrected, "amount"))
 }
@@ -62,7 +66,7 @@ const (
 // reconcile makes the sums those of a census, and leaves the entries to be loaded afresh. It returns the break, if there is one.
 func (b *booker) reconcile(ctx context.Context, tx pgx.Tx, last *batch) (*Break, error) {
 	c, to := last.census, last.to
-	found := &Break{Cause: c.cause, LeftIndex: b.at.index, LeftTime: b.at.time.UTC(), ResumedIndex: to.index, ResumedTime: to.time}
+	found := &Break{Cause: c.cause, LeftIndex: b.at.index, LeftTime: b.at.time.UTC(), KeptIndex: min(c.kept, b.at.index), ResumedIndex: to.index, ResumedTime: to.time}
 	var err error
 	run := func(sql string, args ...any) (rows uint64) { // does nothing after an error
 		if err == nil {
@@ -74,16 +78,16 @@ func (b *booker) reconcile(ctx context.Context, tx pgx.Tx, last *batch) (*Break,
 	if run(censusSQL); err == nil {
 		err = copyIn(ctx, tx.Conn(), "census", c.text...)
 	}
-	if to.index < b.at.index {
-		found.Lost = run(setAsideSQL, to.index)
+	if c.kept < b.at.index {
+		found.Lost = run(setAsideSQL, c.kept)
 	}
 	found.Corrected = run(correctSQL, to.time, to.index, last.catalog.Active().Number, c.cause)
 	run(settleSQL)
 	if c.cause == causeOpening || !c.breaks && found.Corrected == 0 {
 		return nil, err
 	}
-	run(`INSERT INTO breaks (number, cause, left_index, left_time, resumed_index, resumed_time, corrected) VALUES (`+nextBreak+`, $1, $2, $3, $4, $5, $6)`,
-		found.Cause, found.LeftIndex, found.LeftTime, found.ResumedIndex, found.ResumedTime, found.Corrected)
+	run(`INSERT INTO breaks (number, cause, left_index, left_time, kept_index, resumed_index, resumed_time, corrected) VALUES (`+nextBreak+`, $1, $2, $3, $4, $5, $6, $7)`,
+		found.Cause, found.LeftIndex, found.LeftTime, found.KeptIndex, found.ResumedIndex, found.ResumedTime, found.Corrected)
 	if err == nil {
 		err = b.findLost(ctx, tx)
 	}

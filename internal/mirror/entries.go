@@ -60,6 +60,9 @@ func (f *follower) nextFiling() *filing {
 		}
 		return len(next.entries) < filingEntries/4*quarters && held < filingBytes/4*quarters
 	})
+	if len(f.recounts) > 0 {
+		now = f.recounts[0].mark()
+	}
 	next.through, next.left = f.changed.through(now), f.changed.len()
 	f.filedThrough = next.through
 	return next

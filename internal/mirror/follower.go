@@ -49,7 +49,8 @@ type follower struct {
 	rows         []*rows
 	images       []machine.Image
 	recounts     []*recount
-	censusCause  string // of the one that is owed
+	counting     sync.WaitGroup // of their goroutines
+	censusCause  string         // of the one that is owed
 	changed      changed
 	filedThrough mark
 }
@@ -71,6 +72,9 @@ func newFollower(s *service, start *start, batches chan<- *batch, slots chan str
 }
 
 func (f *follower) run(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer f.counting.Wait()
+	defer stop()
 	f.ctx = ctx
 	var scribes sync.WaitGroup
 	defer scribes.Wait()
@@ -95,7 +99,7 @@ func (f *follower) run(ctx context.Context) error {
 // checkPosition finds out whether the replay has had the database's results, when it comes to that index.
 func (f *follower) checkPosition() {
 	if m := f.state.Machine(); !f.caughtUp && m.Index() == f.from.index {
-		f.noteCatalog(m.Catalog(), m.Index()) // The database has the recount of a version that this very command began.
+		f.noteCatalog(m.Catalog(), m.Index()) // The database may have the recount of a version that this very command began.
 		if f.caughtUp = m.Chain() == f.from.hash; !f.caughtUp {
 			f.failure = errParted
 		}
@@ -162,7 +166,7 @@ func (f *follower) pause(atEnd bool) error {
 	f.noteCatalog(m.Catalog(), m.Index())
 	f.prepareModules(m.Catalog())
 	f.sendChunk()
-	if err := f.runRecounts(); err != nil || !f.caughtUp {
+	if err := f.tendRecounts(); err != nil || !f.caughtUp {
 		return err
 	}
 	for {
@@ -198,7 +202,11 @@ func (f *follower) send(b *batch) error {
 func (f *follower) cutBatch() (b *batch, err error) {
 	m := f.state.Machine()
 	b = &batch{catalog: m.Catalog(), rows: f.rows}
-	to := position{origin: f.origin(), line: lineOf(f.head), index: m.Index(), time: timeOf(m.Time()), hash: m.Chain()}
+	to := position{origin: f.origin(), line: lineOf(f.head), index: m.Index(), time: timeOf(m.Time()), hash: m.Chain(), landmarks: landmarksOf(m), recounted: b.catalog.Active().Number}
+	unbooked := f.firstUnbooked()
+	if unbooked != nil {
+		to.recounted = unbooked.Number - 1
+	}
 	if to.index > f.head.Index && f.state.History != "" && f.state.History != to.history { // An override that lost nothing raises the era.
 		to.history, to.era = f.state.History, to.era+1
 	}
@@ -207,8 +215,10 @@ func (f *follower) cutBatch() (b *batch, err error) {
 			return nil, err
 		}
 	}
-	if b.census != nil || to.index != f.cut.index || !to.is(f.cut.line) {
-		f.cut, b.to, b.completeBefore = to, &to, completeBefore(m)
+	if b.census != nil || to.index != f.cut.index || !to.is(f.cut.line) || to.recounted != f.cut.recounted {
+		if f.cut, b.to, b.completeBefore = to, &to, completeBefore(m); unbooked != nil && timeOf(unbooked.ActivatedAt).Before(b.completeBefore) {
+			b.completeBefore = timeOf(unbooked.ActivatedAt)
+		}
 	}
 	b.filing = f.nextFiling()
 	return b, nil

@@ -1,8 +1,10 @@
 package mirror
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -93,6 +95,33 @@ func TestWhereAReplayStarts(t *testing.T) {
 		s := start{head: archive.Head{History: "h", Index: 40}, from: c.from}
 		if got := s.choose(snapshots, c.since, c.parted); got.Index != c.want || s.rebase != c.rebase {
 			t.Errorf("%s: got %d and %q, want %d and %q", name, got.Index, s.rebase, c.want, c.rebase)
+		}
+	}
+}
+
+func TestWhereHistoriesPart(t *testing.T) {
+	list := func(pairs ...uint64) string {
+		marks := []landmark{}
+		for pair := range slices.Chunk(pairs, 2) {
+			marks = append(marks, landmark{pair[0], pair[1]})
+		}
+		text, _ := json.Marshal(marks)
+		return string(text)
+	}
+	for name, c := range map[string]struct {
+		ours, theirs string
+		want         uint64
+	}{
+		"not yet":                     {list(7, 10), list(7, 10), neverParted},
+		"at the first of two":         {list(), list(7, 10, 8, 20), 10},
+		"after an earlier override":   {list(7, 10), list(7, 10, 8, 20), 20},
+		"where we left":               {list(7, 10), list(8, 20), 10},
+		"two restores to one index":   {list(7, 10), list(8, 10, 9, 20), 10},
+		"we noted a shared era late":  {list(7, 15), list(6, 5, 7, 10, 8, 20), 20},
+		"they have forgotten the old": {list(6, 5, 7, 10), list(7, 10, 8, 20), 20},
+	} {
+		if got, err := parting(c.ours, c.theirs); got != c.want || err != nil {
+			t.Errorf("%s: they part at %d, with %v", name, got, err)
 		}
 	}
 }

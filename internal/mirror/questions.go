@@ -21,6 +21,7 @@ type Standpoint struct {
 	Warnings []string  `json:"warnings,omitempty"`
 
 	completeBefore, historyFrom, movementsFrom time.Time
+	version, recounted                         uint32
 }
 
 // A Question is about one key or all, now or at a past time.
@@ -68,8 +69,8 @@ func (a *Address) ask(ctx context.Context, table string, at *Standpoint, answer 
 		if _, err := tx.Exec(ctx, `LOCK TABLE ONLY `+table+` IN ACCESS SHARE MODE`); err != nil {
 			return err
 		}
-		err := tx.QueryRow(ctx, `SELECT index, time, complete_before, history_from, movements_from FROM mirror WHERE origin IS NOT NULL`).
-			Scan(&at.Index, &at.Time, &at.completeBefore, &at.historyFrom, &at.movementsFrom)
+		err := tx.QueryRow(ctx, `SELECT index, time, complete_before, history_from, movements_from, version, recounted FROM mirror WHERE origin IS NOT NULL`).
+			Scan(&at.Index, &at.Time, &at.completeBefore, &at.historyFrom, &at.movementsFrom, &at.version, &at.recounted)
 		if at.Time = at.Time.UTC(); errors.Is(err, pgx.ErrNoRows) {
 			return empty
 		} else if err != nil {
@@ -92,14 +93,14 @@ func (s *Standpoint) check(q Question, what string, from time.Time) error {
 	case !q.until().Before(s.Time):
 		s.warn("the mirror has only got to %s, so this may yet change", s.Time.Format(time.RFC3339Nano))
 	case !q.until().Before(s.completeBefore):
-		s.warn("timers or a pass from %s on have yet to run, so this may yet change", s.completeBefore.UTC().Format(time.RFC3339Nano))
+		s.warn("timers, a pass or a recount from %s on have yet to run, so this may yet change", s.completeBefore.UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }
 
 // warnOfBreaks tells of those for which a condition holds.
 func (s *Standpoint) warnOfBreaks(ctx context.Context, tx pgx.Tx, condition string, args ...any) error {
-	found, _ := tx.Query(ctx, `SELECT cause, left_index, left_time, resumed_index, resumed_time, (SELECT count(*) FROM history_lost WHERE break = number), corrected
+	found, _ := tx.Query(ctx, `SELECT cause, left_index, left_time, kept_index, resumed_index, resumed_time, (SELECT count(*) FROM history_lost WHERE break = number), corrected
 		FROM breaks WHERE `+condition+` ORDER BY number`, args...)
 	breaks, err := pgx.CollectRows(found, pgx.RowToStructByPos[Break])
 	for _, b := range breaks {
@@ -154,7 +155,7 @@ func (a *Address) History(ctx context.Context, q Question, causes []string, last
 		if len(h.Rows) == last {
 			since = h.Rows[0].Time
 		}
-		return h.warnOfBreaks(ctx, tx, `resumed_time >= $2 AND least(left_time, resumed_time) <= $3 AND (cause = '`+causeGap+`' OR corrected > 0)
+		return h.warnOfBreaks(ctx, tx, `resumed_time >= $2 AND least(left_time, resumed_time) <= $3 AND (kept_index < resumed_index OR corrected > 0)
 			OR number IN (SELECT break FROM history_lost WHERE key = $1)`, h.Key, since, q.until())
 	})
 }
@@ -184,6 +185,9 @@ func (a *Address) Totals(ctx context.Context, q Question) (*Totals, error) {
 	return t, a.ask(ctx, "movements", &t.Standpoint, func(tx pgx.Tx) error {
 		if err := t.check(q, "movements", t.movementsFrom); err != nil {
 			return err
+		}
+		if t.recounted < t.version && q.At.IsZero() {
+			t.warn("the mirror is still checking that version %d counts every entry as before. If some count in another way, this will change", t.recounted+1)
 		}
 		amounts := totalsSQL
 		if q.Key != "" {

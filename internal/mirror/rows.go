@@ -39,6 +39,7 @@ type heard struct {
 type rows struct {
 	history, movements []byte
 	hours              []time.Time // that the history falls in
+	late               bool        // they may be of an index that the position has passed
 	err                error
 	done               chan struct{} // is closed once the rest is final
 }

@@ -10,8 +10,10 @@ CREATE TABLE mirror (
     index           bigint,
     time            timestamptz,
     hash            bytea,       -- of every result up to that index
+    landmarks       text,        -- where its history was overridden or restored
     version         integer,
-    complete_before timestamptz, -- no timer or job that is dated earlier has yet to run
+    recounted       integer,     -- the last version that is known to count no entry in another way, or whose differences are booked
+    complete_before timestamptz, -- no timer, job or recount that is dated earlier has yet to run
     history_from    timestamptz,
     movements_from  timestamptz
 );
@@ -89,6 +91,7 @@ CREATE TABLE breaks (
     cause         text NOT NULL,
     left_index    bigint NOT NULL,
     left_time     timestamptz NOT NULL,
+    kept_index    bigint NOT NULL, -- Rows after it were set aside, and those of the ledger from there through resumed_index are missing
     resumed_index bigint NOT NULL,
     resumed_time  timestamptz NOT NULL,
     corrected     bigint NOT NULL

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -21,10 +22,12 @@ import (
 type position struct {
 	origin string // empty while the database is
 	line
-	index   uint64
-	time    time.Time
-	hash    [16]byte
-	entries mark // how far those have got
+	index     uint64
+	time      time.Time
+	hash      [16]byte
+	landmarks string // see parting.go
+	recounted uint32 // the last version whose recount is booked
+	entries   mark   // how far those have got
 }
 
 // A line is one history of one cluster.
@@ -39,8 +42,8 @@ func (l line) is(other line) bool { return l.cluster == other.cluster && l.histo
 
 func readPosition(ctx context.Context, q querier) (p position, err error) {
 	var hash []byte
-	err = q.QueryRow(ctx, `SELECT origin, cluster, history, era, m.index, m.time, hash, coalesce(e.index, -1) FROM mirror m, mirror_entries e WHERE origin IS NOT NULL`).
-		Scan(&p.origin, &p.cluster, &p.history, &p.era, &p.index, &p.time, &hash, &p.entries.index)
+	err = q.QueryRow(ctx, `SELECT origin, cluster, history, era, m.index, m.time, hash, landmarks, recounted, coalesce(e.index, -1) FROM mirror m, mirror_entries e WHERE origin IS NOT NULL`).
+		Scan(&p.origin, &p.cluster, &p.history, &p.era, &p.index, &p.time, &hash, &p.landmarks, &p.recounted, &p.entries.index)
 	if copy(p.hash[:], hash); errors.Is(err, pgx.ErrNoRows) {
 		return position{entries: unloaded}, nil
 	}
@@ -54,6 +57,7 @@ type start struct {
 	from  position
 	// rebase is the cause of a census with which the history goes on from that very state. It is empty if the log leads on from the position.
 	rebase string
+	kept   uint64 // the last index that both histories may share
 }
 
 var (
@@ -111,7 +115,7 @@ func (s *service) findStart(ctx context.Context, a *archive.Archive, q querier, 
 		s.detours.spoilt = nil
 		return nil, errNoSnapshot
 	}
-	begin := &start{head: head, from: from}
+	begin := &start{head: head, from: from, kept: neverParted}
 	chosen := begin.choose(snapshots, s.Since, s.detours.parted != nil && *s.detours.parted == from)
 	if begin.state, err = a.LoadSnapshot(ctx, chosen); err != nil {
 		if flaw, flawed := errors.AsType[*archive.Flaw](err); flawed && flaw.Kind != archive.Unsigned {
@@ -119,7 +123,7 @@ func (s *service) findStart(ctx context.Context, a *archive.Archive, q querier, 
 		}
 		return nil, err
 	}
-	if err := begin.admit(ctx, q); err != nil {
+	if err := cmp.Or(begin.admit(ctx, q), begin.findParting()); err != nil {
 		begin.state.Close()
 		return nil, err
 	}
@@ -154,6 +158,18 @@ func (b *start) choose(snapshots []archive.Snapshot, since time.Time, parted boo
 		}
 	}
 	return chosen
+}
+
+// findParting also finds out if a new history has lost nothing that the database has, and only begins later.
+func (b *start) findParting() (err error) {
+	if b.rebase != causeRestore || b.from.is(lineOf(b.head)) {
+		return nil
+	}
+	b.kept, err = parting(b.from.landmarks, landmarksOf(b.state.Machine()))
+	if b.kept != neverParted && min(b.kept, b.state.Index()) >= b.from.index {
+		b.rebase = causeGap
+	}
+	return err
 }
 
 func (b *start) origin() string {

@@ -187,6 +187,7 @@ func (r *Replay) apply(run func([]machine.Batch) error, batches []consensus.Batc
 	var work []machine.Batch
 	var differs error
 	room, end := until.Index-r.Index(), r.Index()
+	before := result{r.machine.Chain(), r.Index()}
 	for i := 0; i < len(batches) && !reached; i++ {
 		b := &r.parsed[i]
 		if err := b.Parse(batches[i].Data); err != nil {
@@ -201,7 +202,9 @@ func (r *Replay) apply(run func([]machine.Batch) error, batches []consensus.Batc
 		}
 		if reached = len(next.Commands) < len(b.Commands) || b.Time > until.Time; !reached {
 			next.Done = func() {
-				r.at, r.results[batches[i].Index] = batches[i].Position, result{r.machine.Chain(), r.Index()}
+				r.machine.NoteLandmark(machine.Landmark{Era: uint64(consensus.EraOf(batches[i].Term)), Index: before.index, Chain: before.chain})
+				before = result{r.machine.Chain(), r.Index()}
+				r.at, r.results[batches[i].Index] = batches[i].Position, before
 				whole, differs = whole+1, cmp.Or(differs, r.Check(b.Seal))
 			}
 		}

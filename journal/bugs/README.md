@@ -8,6 +8,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A write in a dev folder went to production](a-dev-folder-writes-to-production.md)
 - [A field called `key` made an import refuse any CSV](a-field-called-key-refuses-every-csv.md)
 - [One caller's flood of requests starved a replica, until it refused others with `no_majority`](a-flood-starves-a-replica.md)
+- [A new archive that began late left lost rows in the mirror's history](a-late-archive-leaves-lost-rows-in-the-mirror.md)
 - [A late overshoot takes the next grant's terms](a-late-overshoot-takes-the-next-grants-terms.md)
 - [A loan bills a bundle in money](a-loan-bills-a-bundle-in-money.md)
 - [A loan piled up reservations until the session got 4010](a-loan-piles-up-reservations-until-4010.md)

@@ -24,7 +24,10 @@ import (
 	"example.com/rulebook/internal/proof/story"
 )
 
-var drillFlags = flag.String("drill", "testdata/busy.json --voters 1", "the arguments of the drill that BenchmarkMirror follows")
+var (
+	drillFlags     = flag.String("drill", "testdata/busy.json --voters 1", "the arguments of the drill that BenchmarkMirror follows")
+	serverSettings = flag.String("settings", "shared_buffers=8GB max_wal_size=4GB wal_compression=lz4", "those of its PostgreSQL")
+)
 
 // A bench is a drill, and an archiver and a mirror that follow it.
 type bench struct {
@@ -180,7 +183,7 @@ func TestADrillUnderFaultsEndsWithTheMirrorEqualToTheExport(t *testing.T) {
 //
 //	go test -tags tools ./cmd/rulebook/mirroring -run '^$' -bench Mirror -benchtime 1x -timeout 30m
 func BenchmarkMirror(t *testing.B) {
-	b := startBench(t, strings.Fields(*drillFlags), "shared_buffers=8GB", "max_wal_size=4GB", "wal_compression=lz4")
+	b := startBench(t, strings.Fields(*drillFlags), strings.Fields(*serverSettings)...)
 	type sample struct {
 		index         uint64
 		lag, entryLag float64

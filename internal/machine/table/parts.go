@@ -12,7 +12,7 @@ type Part struct {
 	skip  int // bytes that come before its partitions
 }
 
-// Parts is Pieces for a reader that wants the records. It lets go of none until the view is closed.
+// Parts is Pieces for a reader that wants the records.
 func (v *View) Parts(size int) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {
 		next := v.Pieces(size)
@@ -24,6 +24,9 @@ func (v *View) Parts(size int) iter.Seq2[Part, error] {
 		}
 	}
 }
+
+// Done lets go of a part that has been read. It follows the rules of [Piece.Done].
+func (p Part) Done() error { return p.piece.Done() }
 
 // Read copies the part into *buf, and gives each record to visit, until that fails.
 func (p Part) Read(buf *[]byte, visit func(Record) error) (err error) {

@@ -102,11 +102,17 @@ func Conversion(failOn string) sdk.Part {
 	})
 }
 
+// RareWorth is that of a coin in a purse whose note is "rare".
+var RareWorth int64 = 1
+
 // Register registers the rules, in which a coin is worth so much money.
 func Register(label string, layout uint32, worth int64, more ...sdk.Part) {
 	money := func(p *Purse) int64 {
 		if p.Select == "uncountable" {
 			panic("cannot count")
+		}
+		if p.Select == "rare" {
+			return p.Coins * RareWorth
 		}
 		return p.Coins * worth
 	}

@@ -1,0 +1,54 @@
+package mirror
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+
+	"example.com/rulebook/internal/machine"
+)
+
+// A new archive may begin long after its history parted from the mirror's. Its first state still tells where that was,
+// since a state has a landmark for each override and restore that led to it. The position keeps those of the mirror's own.
+
+type landmark struct {
+	Era   uint64 `json:"era"`
+	Index uint64 `json:"index"` // the last one before that era
+}
+
+// landmarksOf returns JSON. It leaves out era 0, in which every restored cluster begins again.
+func landmarksOf(m *machine.Machine) string {
+	list := []landmark{}
+	for _, l := range m.Landmarks() {
+		if l.Era != 0 {
+			list = append(list, landmark{l.Era, l.Index})
+		}
+	}
+	text, _ := json.Marshal(list) // It has only numbers.
+	return string(text)
+}
+
+const neverParted = math.MaxInt64
+
+// parting returns the index at which either of two histories left the last era that they share.
+func parting(ours, theirs string) (index uint64, err error) {
+	var lists [2][]landmark
+	for i, text := range [...]string{ours, theirs} {
+		if err := json.Unmarshal([]byte(text), &lists[i]); err != nil {
+			return 0, err
+		}
+	}
+	for i, l := range slices.Backward(lists[0]) {
+		if shared := slices.IndexFunc(lists[1], func(other landmark) bool { return other.Era == l.Era }); shared >= 0 {
+			lists[0], lists[1] = lists[0][i+1:], lists[1][shared+1:]
+			break
+		}
+	}
+	index = neverParted
+	for _, rest := range lists {
+		if len(rest) > 0 {
+			index = min(index, rest[0].Index)
+		}
+	}
+	return index, nil
+}
