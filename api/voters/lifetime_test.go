@@ -24,11 +24,27 @@ func TestTheLastMovesAreWarnedOfAndTheNextIsRefused(t *testing.T) {
 			}
 		}
 	}
-	after, err := l.Apply(Change{Step: Admit, Member: member("a63")})
-	if err == nil || !strings.Contains(err.Error(), "a cluster can have 63 voters in its life") {
+	after, err := l.Apply(Change{Step: Admit, Member: member("a255")})
+	if err == nil || !strings.Contains(err.Error(), "a cluster can have 255 voters in its life") {
 		t.Errorf("one more admission: %v", err)
 	}
-	if voting := after.Voting(); after.Revision != l.Revision || len(voting) != 1 || voting[0].Name != "a62" {
+	if voting := after.Voting(); after.Revision != l.Revision || len(voting) != 1 || voting[0].Name != "a254" {
 		t.Errorf("the refusal leaves %+v", after)
+	}
+}
+
+func TestAVoterCanBeMovedAnyNumberOfTimes(t *testing.T) {
+	l := listOf("a0")
+	for i := range 100 {
+		old, heir := member(fmt.Sprint("a", i)), member(fmt.Sprint("a", i+1))
+		for _, c := range []Change{{Step: Admit, Member: heir}, {Step: Promote, Member: heir}, {Step: Remove, Member: old}} {
+			var err error
+			if l, err = l.Apply(c); err != nil {
+				t.Fatalf("move %d: %v", i+1, err)
+			}
+			if _, unsettled := l.Unsettled(); unsettled != 0 {
+				l = l.Settled()
+			}
+		}
 	}
 }

@@ -17,8 +17,8 @@ import (
 	"slices"
 )
 
-// Most is how many members a cluster can have in its life, so that a set of them fits in one word.
-const Most = 63
+// Most is how many members a cluster can have in its life, so that a number fits in one byte. Below format level 6 it can have 63.
+const Most = 255
 
 // Stage says how far a member takes part.
 type Stage string

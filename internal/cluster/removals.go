@@ -15,11 +15,11 @@ import (
 const MostRemovals = 3
 
 // RemovedWithKeys names the removed voters whose certificates the holder would still accept, going by the authority of the operator
-// that signed each removal. The members in neverVoted, which has a bit for each number, are left out.
-func (c *Credentials) RemovedWithKeys(list voters.List, neverVoted uint64) (names []string) {
+// that signed each removal. The members in neverVoted are left out.
+func (c *Credentials) RemovedWithKeys(list voters.List, neverVoted voters.Set) (names []string) {
 	for _, o := range list.Orders {
 		_, number := list.Find(o.Name)
-		if o.Step == voters.Remove && neverVoted&(1<<number) == 0 && c.trustsIssuerOf(o.Certificate) {
+		if o.Step == voters.Remove && !neverVoted.Has(number) && c.trustsIssuerOf(o.Certificate) {
 			names = append(names, o.Name)
 		}
 	}
@@ -28,7 +28,7 @@ func (c *Credentials) RemovedWithKeys(list voters.List, neverVoted uint64) (name
 
 // Unremovable names the voters with whom those of RemovedWithKeys would be a majority of some list that has stood since the last rotation.
 // A list's first removal is always allowed, or a lone voter could never move.
-func (c *Credentials) Unremovable(list voters.List, neverVoted uint64) (names []string) {
+func (c *Credentials) Unremovable(list voters.List, neverVoted voters.Set) (names []string) {
 	removed, then := c.RemovedWithKeys(list, neverVoted), list.Voting()
 	for _, o := range slices.Backward(list.Orders) {
 		if len(removed) == 0 || !c.trustsIssuerOf(o.Certificate) {

@@ -22,7 +22,7 @@ func TestARemovalInMidRotationCountsByItsSignersAuthority(t *testing.T) {
 		order, err := load("operator").Sign(voters.Order{Step: voters.Remove, Name: c.removes})
 		check(t, err)
 		list = list.Ordered(order)
-		if got := load("a1").RemovedWithKeys(list, 0); !slices.Equal(got, c.want) {
+		if got := load("a1").RemovedWithKeys(list, voters.Set{}); !slices.Equal(got, c.want) {
 			t.Errorf("after %s: got %v, want %v", c.step, got, c.want)
 		}
 	}
@@ -51,7 +51,7 @@ func TestRemovedVotersAreNeverAMajorityOfAnEarlierList(t *testing.T) {
 			check(t, err)
 			list = list.Ordered(order)
 		}
-		if got := strings.Join(operator.Unremovable(list, 0), ""); got != want {
+		if got := strings.Join(operator.Unremovable(list, voters.Set{}), ""); got != want {
 			t.Errorf("after %s: got %q, want %q", history, got, want)
 		}
 	}

@@ -220,6 +220,12 @@ const (
 	SchedulesAwaitWithdrawnVotes Behaviour = 6
 )
 
+// Level 6: voters.
+const (
+	// ManyVoters lets a cluster have 255 voters in its life. Before, it can have 63.
+	ManyVoters Behaviour = 6
+)
+
 // Level 6: archives.
 const (
 	// SignedArchives keeps the moment of the raise in the state. A reader with credentials requires an archive to be signed from there on.

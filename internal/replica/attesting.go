@@ -12,7 +12,6 @@ import (
 // This file sends and counts a voter's attestations. Whom one reaches, and when, bears only on speed: any may be lost.
 
 const (
-	everyone = ^consensus.Set(0)
 	// After attestEvery without an attestation a member gets the latest, even if it does not wait for it. So sparse commands reach every feed at once.
 	attestEvery = 30 * time.Millisecond
 	// While a module is staged, and for waryFor after a change of the catalog, everyone gets every attestation. New rules are where forks
@@ -43,7 +42,7 @@ func (r *voting) corroborate() {
 		if catalog := r.applier.Through(p.Index).Catalog; catalog != r.attestedCatalog {
 			r.attestedCatalog, r.waryUntil = catalog, r.loop.Elapsed()+waryFor
 		}
-		r.toldLatest = 0
+		r.toldLatest = consensus.Set{}
 		r.attestTo(r.waitingFor(last, p))
 		r.count(r.Self, a, true)
 	}
@@ -60,14 +59,14 @@ func (r *voting) attestTo(members consensus.Set) {
 			r.send(member, Packet{Attestation: r.applier.Attested()})
 		}
 	}
-	r.toldLatest |= members
+	r.toldLatest = r.toldLatest.Or(members)
 }
 
 // overdue returns the members that should have our latest attestation now, whether or not their callers wait for it.
 func (r *voting) overdue() (members consensus.Set) {
 	// Without a leader no seal will follow. In a dispute this voter may give up its state, and the others need its word to see the fork.
 	if disputes, _ := r.applier.Tally().Dispute(); disputes > 0 || r.raft.Leader() == 0 {
-		return everyone
+		return consensus.Everyone()
 	}
 	now := r.loop.Elapsed()
 	for member := range r.roster.Everyone() {
@@ -86,18 +85,18 @@ func (r *voting) overdue() (members consensus.Set) {
 // and seals the log by attestations, and each member whose commands they hold.
 func (r *voting) waitingFor(last, next consensus.Position) consensus.Set {
 	if r.concernsEveryone(last, next) {
-		return everyone
+		return consensus.Everyone()
 	}
-	waiting := consensus.Set(0).With(r.raft.Leader())
+	waiting := consensus.SetOf(r.raft.Leader())
 	for index := last.Index + 1; index <= next.Index; index++ {
 		boots := r.applier.Through(index).Boots
 		if len(boots) == 0 { // a roll, or the seal that begins a lull
-			return everyone
+			return consensus.Everyone()
 		}
 		for _, boot := range boots {
 			member := cmp.Or(r.roster.ByBoot(boot), r.queue.Carrier(boot))
 			if member == 0 { // only the leader knows whence a learner's or an observer's parcels come
-				return everyone
+				return consensus.Everyone()
 			}
 			waiting = waiting.With(member)
 		}

@@ -64,7 +64,7 @@ func (r *voting) havingSaved(batch uint64, among consensus.Set) (saved consensus
 func (r *voting) describeCounted(counted consensus.Set) map[string]status.Counted {
 	described := map[string]status.Counted{}
 	for member := range counted.All() {
-		described[r.roster.Name(member)] = status.Counted{Saved: r.attestedBy[member], Misses: r.namesOf(counted &^ r.circleOf(member, counted))}
+		described[r.roster.Name(member)] = status.Counted{Saved: r.attestedBy[member], Misses: r.namesOf(counted.Except(r.circleOf(member, counted)))}
 	}
 	return described
 }

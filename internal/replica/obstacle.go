@@ -16,7 +16,7 @@ func (r *voting) obstacle() *Unserved {
 	// A log from before the last changes of voters knows nothing of the quorum by which the others serve.
 	quorate := r.raft.Quorum().Met(r.voice) || !r.roster.Matches(r.raft.Quorum().Voters()) && r.roster.AnyServing()
 	switch heard := r.roster.Voters() - len(silent); {
-	case r.raft.Ignored() != 0 && r.leaderless():
+	case !r.raft.Ignored().Empty() && r.leaderless():
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("ignores %s, whose history drew the same era as its own, and contradicts it. "+
 			"Start any missing voters. If no history then has a majority, see `rulebook salvage --help`", strings.Join(r.ignored(), ", ")))
 	case heard < majority && r.roster.WasHeldUp() && (r.serving() || r.refusal.Code == protocol.Joining):
@@ -71,7 +71,7 @@ const stuckChange = "a change of voters is under way, and needs a majority both 
 
 // changeIsStuck reports whether the voters in reach would be a majority, but for a change that has yet to be committed.
 func (r *voting) changeIsStuck() bool {
-	present := consensus.Set(0).With(r.Self)
+	present := consensus.SetOf(r.Self)
 	for member := range r.roster.Following() {
 		present = present.With(member)
 	}
@@ -100,7 +100,7 @@ func (r *voting) ignored() (names []string) {
 func (r *voting) leaderless() bool { return r.vacantFor > electionTicks+r.loop.Slack()+r.saving }
 
 func (r *voting) describe(s *status.Status) {
-	if names := r.roster.Severed(); names != nil && r.raft.Ignored() == 0 {
+	if names := r.roster.Severed(); names != nil && r.raft.Ignored().Empty() {
 		s.Alarms = append(s.Alarms, fmt.Sprintf("it cannot reach %s, although other voters can; check the network between them", strings.Join(names, ", ")))
 	}
 	if r.standstill.lasts() {

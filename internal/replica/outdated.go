@@ -162,7 +162,7 @@ func (r *voting) mayRaise() bool {
 	if !r.raft.Leads() || !r.serving() || r.applier.Shown().Term != r.raft.Term() {
 		return false
 	}
-	able := consensus.Set(0).With(r.Self)
+	able := consensus.SetOf(r.Self)
 	for voter := range r.roster.InReach() {
 		able = able.With(voter)
 	}

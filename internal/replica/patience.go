@@ -38,7 +38,7 @@ func (r *voting) noteDeafness() {
 // excusalAlarms is the leader's word that voters have been excused for their long silence.
 func (r *voting) excusalAlarms() []string {
 	lost := r.raft.Overdue()
-	if lost == 0 || !r.raft.Leads() {
+	if lost.Empty() || !r.raft.Leads() {
 		return nil
 	}
 	return []string{fmt.Sprintf("it has excused %s after a long silence. An excused voter cannot help to form a majority until it is readmitted, "+

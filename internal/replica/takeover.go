@@ -27,7 +27,7 @@ const (
 
 // Suspicion tells the other voters whom its sender finds silent.
 type Suspicion struct {
-	Silent consensus.Set `json:",omitempty"`
+	Silent consensus.Set `json:",omitzero"`
 	// Consents says that it would have another leader than that of the packet's term. The other fields serve to choose one.
 	Consents bool               `json:",omitempty"`
 	End      consensus.Position `json:",omitzero"`  // of its log
@@ -115,7 +115,7 @@ func (r *voting) whyTakeOver(now time.Duration) string {
 func (r *voting) givesUpElection(now time.Duration) bool {
 	takes := r.farthest() + r.watch.LongStall() + time.Duration(r.saving)*consensus.TickInterval
 	refusing := r.consenting(now)
-	return !r.raft.Voted() || refusing != 0 && !r.elects(r.roster.Counted()&^(refusing|r.watch.Silent())) || now > r.takeover.termAt+takes
+	return !r.raft.Voted() || !refusing.Empty() && !r.elects(r.roster.Counted().Except(refusing.Or(r.watch.Silent()))) || now > r.takeover.termAt+takes
 }
 
 // farthest returns the longest round trip to another voter.
@@ -128,7 +128,7 @@ func (r *voting) tellSuspicion(now time.Duration, consents bool) {
 		next.End = r.raft.Position(r.raft.Last())
 	}
 	switch {
-	case next.Silent&^own.Silent != 0, consents && (!own.Consents || next.End != own.End || own.term != t.term):
+	case !next.Silent.Except(own.Silent).Empty(), consents && (!own.Consents || next.End != own.End || own.term != t.term):
 		t.newsAt = now
 	case own.Consents && !consents && own.term == t.term: // it takes that back
 	case next == Suspicion{} || now < own.at+suspicionEvery || now > t.newsAt+suspicionFor:
@@ -155,7 +155,7 @@ func (r *voting) rankWithout(leader int) int {
 
 // suspecting returns the voters whose present suspicions pass a test.
 func (r *voting) suspecting(now time.Duration, test func(*suspicion) bool) (voters consensus.Set) {
-	for voter := range (r.roster.Counted() &^ r.watch.Silent()).All() {
+	for voter := range r.roster.Counted().Except(r.watch.Silent()).All() {
 		if s := &r.takeover.suspicions[voter]; s.at != 0 && now < s.at+suspicionLasts && test(s) {
 			voters = voters.With(voter)
 		}
@@ -171,17 +171,17 @@ func (r *voting) consenting(now time.Duration) consensus.Set {
 // isHeir reports whether this voter should campaign now.
 func (r *voting) isHeir(now time.Duration) bool {
 	t, consenting := &r.takeover, r.consenting(now)
-	running := r.roster.Counted() &^ r.watch.Silent()
+	running := r.roster.Counted().Except(r.watch.Silent())
 	// Others may be noticing at this moment too, and all would campaign: neighbours as a rule, and anyone after a failed election.
 	awaited, within := r.watch.Neighbours(), neighboursWithin
 	if t.leader == 0 {
 		awaited, within = running, r.farthest()
 	}
-	if awaited&running&^consenting != 0 && now < t.consentAt+within {
+	if !awaited.And(running).Except(consenting).Empty() && now < t.consentAt+within {
 		return false
 	}
 	// A neighbour is the first to notice, and has the longest log as a rule. It needs only a second opinion.
-	switch r.bestOf(consenting&r.siteOf(t.leader), consenting, running) {
+	switch r.bestOf(consenting.And(r.siteOf(t.leader)), consenting, running) {
 	case r.Self:
 		return r.hasSecond(now, consenting) || r.elects(consenting)
 	case 0:
@@ -192,8 +192,8 @@ func (r *voting) isHeir(now time.Duration) bool {
 
 // hasSecond takes a distant voter's consent only if no neighbour runs, since one that does not consent still hears the leader.
 func (r *voting) hasSecond(now time.Duration, consenting consensus.Set) bool {
-	if near := r.siteOf(r.takeover.leader).Without(r.Self) &^ r.watch.Silent(); near != 0 {
-		return near&consenting != 0
+	if near := r.siteOf(r.takeover.leader).Without(r.Self).Except(r.watch.Silent()); !near.Empty() {
+		return !near.And(consenting).Empty()
 	}
 	for second := range consenting.Without(r.Self).All() {
 		// Its word may be about an earlier silence, unless this one has lasted for as long as that was on its way.
@@ -236,7 +236,7 @@ func (r *voting) bestOf(candidates, consenting, electors consensus.Set) (best in
 // siteOf returns the other voters at a voter's site. It takes 0 too.
 func (r *voting) siteOf(voter int) (neighbours consensus.Set) {
 	if !r.roster.Votes(voter) {
-		return 0
+		return consensus.Set{}
 	}
 	for other := range r.roster.Counted().Without(voter).All() {
 		if r.roster.Votes(other) && r.roster.Member(other).Site == r.roster.Member(voter).Site {

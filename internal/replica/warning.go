@@ -20,14 +20,14 @@ type warnings struct {
 
 func (r *voting) warnClients(now time.Duration) {
 	w, silent := &r.warnings, r.watch.Silent()
-	still := silent | r.stuckNeighbours(now)
-	if w.given &= still; still == w.given || !r.watch.Watching() || !r.watch.HearsOthers() || r.plan.Elsewhere != nil {
+	still := silent.Or(r.stuckNeighbours(now))
+	if w.given = w.given.And(still); still == w.given || !r.watch.Watching() || !r.watch.HearsOthers() || r.plan.Elsewhere != nil {
 		return
 	}
-	for voter := range (still &^ w.given).All() {
+	for voter := range still.Except(w.given).All() {
 		if !r.watch.Neighbours().Has(voter) {
 			agreed := r.suspecting(now, func(s *suspicion) bool { return s.Silent.Has(voter) })
-			if agreed.Len() < r.roster.Majority() || agreed&r.siteOf(voter) != 0 {
+			if agreed.Len() < r.roster.Majority() || !agreed.And(r.siteOf(voter)).Empty() {
 				continue
 			}
 		}

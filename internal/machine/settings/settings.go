@@ -33,7 +33,7 @@ type Settings struct {
 
 	Founders   int             // how many voters the cluster began with
 	Voters     voters.List     // empty until they first change
-	NeverVoted uint64          // has a bit, by number, for each member that was removed as a learner, from level 4 on
+	NeverVoted voters.Set      // the members that were removed as learners, from level 4 on
 	Patience   voters.Patience // zero until an operator sets it
 
 	Revoked map[string]Revocation // by name
@@ -98,7 +98,9 @@ func (s *Settings) Encode(e *codec.Encoder) {
 		e.Int64(int64(s.Patience))
 	}
 	if release.RemovedLearnersKnown.At(s.Level) {
-		e.Uint64(s.NeverVoted)
+		for _, word := range s.neverVotedWords() {
+			e.Uint64(word)
+		}
 	}
 	if release.DiskCeiling.At(s.Level) {
 		s.Ceiling.Encode(e)
@@ -122,7 +124,9 @@ func Decode(d *codec.Decoder, s Settings) Settings {
 		s.Patience = voters.Patience(d.Int64())
 	}
 	if release.RemovedLearnersKnown.At(s.Level) {
-		s.NeverVoted = d.Uint64()
+		for i := range s.neverVotedWords() {
+			s.NeverVoted[i] = d.Uint64()
+		}
 	}
 	if release.DiskCeiling.At(s.Level) {
 		s.Ceiling = DecodeCeiling(d)

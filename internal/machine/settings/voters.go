@@ -33,7 +33,7 @@ func (s *Settings) Counts(voter int) bool {
 
 // WithFounders returns the settings of a new cluster that is restored from this one. The old cluster's voters are forgotten.
 func (s Settings) WithFounders(founders int) (Settings, error) {
-	s.Founders, s.Voters, s.NeverVoted = founders, voters.List{}, 0
+	s.Founders, s.Voters, s.NeverVoted = founders, voters.List{}, voters.Set{}
 	return s, CheckFounders(founders)
 }
 
@@ -51,12 +51,27 @@ func (s Settings) WithVoters(next voters.List) (Settings, error) {
 	case release.SignedVoters.At(s.Level) && lacksOrder(next) && !lacksOrder(s.Voters):
 		return s, refusal.ForNow(protocol.VotersChanged, "the format level was raised first, so the change must be signed; try again")
 	}
+	if err := s.CheckMembers(next); err != nil {
+		return s, err
+	}
 	if release.RemovedLearnersKnown.At(s.Level) {
-		s.NeverVoted |= removedLearners(s.Voters, next)
+		s.NeverVoted = s.NeverVoted.Or(removedLearners(s.Voters, next))
 	}
 	s.Voters = next
 	return s, nil
 }
+
+// CheckMembers refuses a list that is too long for the format level. It must not be ordered either, since older releases would halt at it.
+func (s *Settings) CheckMembers(l voters.List) error {
+	if len(l.Members) >= hasOrders && !release.ManyVoters.At(s.Level) {
+		return refusal.New(protocol.WrongLevel, "a cluster can have %d voters in its life at format level %d, and %d from level %d on: see `rulebook level --help`",
+			hasOrders-1, s.Level, voters.Most, release.ManyVoters)
+	}
+	return nil
+}
+
+// neverVotedWords returns those words of NeverVoted in which any member has its bit.
+func (s *Settings) neverVotedWords() []uint64 { return s.NeverVoted[:1+len(s.Voters.Members)/64] }
 
 // WithPatience stores a setting that the state machine never reads. It is in the state so that every leader goes by the same one.
 func (s Settings) WithPatience(patience voters.Patience) (Settings, error) {
@@ -72,11 +87,11 @@ func (s Settings) WithPatience(patience voters.Patience) (Settings, error) {
 	return s, nil
 }
 
-// removedLearners has a bit, by number, for each learner of one list that the next removes.
-func removedLearners(before, after voters.List) (set uint64) {
+// removedLearners returns those of one list that the next removes.
+func removedLearners(before, after voters.List) (set voters.Set) {
 	for i, m := range before.Members {
 		if m.Stage == voters.Learner && after.Members[i].Stage == voters.Removed {
-			set |= 1 << (i + 1)
+			set = set.With(i + 1)
 		}
 	}
 	return set
@@ -88,16 +103,17 @@ func lacksOrder(l voters.List) bool {
 	return number != 0 && !slices.ContainsFunc(l.Orders, func(o voters.Order) bool { return o.Name == m.Name && (o.Step == voters.Remove) == m.Stage.Gone() })
 }
 
-// hasOrders is a flag beside the count of members.
-const hasOrders = voters.Most + 1
+// hasOrders is a flag in the count of members, whose higher bits stand one place further up.
+const hasOrders = 64
 
 // EncodeVoters leaves out the era, which the state does not know.
 func EncodeVoters(e *codec.Encoder, l voters.List) {
 	e.Uint64(l.Changes)
+	count := len(l.Members)/hasOrders*2*hasOrders + len(l.Members)%hasOrders
 	if len(l.Orders) == 0 {
-		e.Count(len(l.Members))
+		e.Count(count)
 	} else {
-		e.Count(len(l.Members) | hasOrders)
+		e.Count(count | hasOrders)
 		encodeOrders(e, l.Orders)
 	}
 	for _, m := range l.Members {
@@ -112,8 +128,9 @@ func DecodeVoters(d *codec.Decoder) (l voters.List) {
 	l.Changes = d.Uint64()
 	count := d.Uint64()
 	if count&hasOrders != 0 {
-		count, l.Orders = count&^hasOrders, decodeOrders(d)
+		l.Orders = decodeOrders(d)
 	}
+	count = count/(2*hasOrders)*hasOrders + count%hasOrders
 	for d.Require(count <= voters.Most); count > 0 && !d.Bad; count-- {
 		l.Members = append(l.Members, voters.Member{Name: d.String(), Site: d.String(), Client: d.String(), Peer: d.String(), Stage: voters.Stage(d.String())})
 	}

@@ -102,9 +102,9 @@ func drawYear(rng *rand.Rand, climate []hazard, size int) (outages []outage) {
 // riskySpells groups outages that overlap, and returns the groups that leave no majority untouched.
 func riskySpells(outages []outage, size int) (spells [][]outage) {
 	for len(outages) > 0 {
-		n, until, touched := 0, outages[0].until, consensus.Set(0)
+		n, until, touched := 0, outages[0].until, consensus.Set(consensus.Set{})
 		for ; n < len(outages) && outages[n].from <= until; n++ {
-			until, touched = max(until, outages[n].until), touched|outages[n].victims
+			until, touched = max(until, outages[n].until), touched.Or(outages[n].victims)
 		}
 		if 2*touched.Len() >= size {
 			spells = append(spells, outages[:n])
@@ -171,7 +171,7 @@ func losesMostDisks(spell []outage, size int) bool {
 	var lost consensus.Set
 	for _, o := range spell {
 		if o.harm == machineDies {
-			lost |= o.victims
+			lost = lost.Or(o.victims)
 		}
 	}
 	return 2*lost.Len() > size
@@ -225,10 +225,10 @@ func (s *story) enact(spell []outage, at time.Duration) (connected int) {
 		switch {
 		case at < o.from || at >= o.until:
 		case o.harm == linkFails:
-			cutOff |= o.victims
+			cutOff = cutOff.Or(o.victims)
 			s.sever(o.victims)
 		default:
-			down |= o.victims
+			down = down.Or(o.victims)
 			for voter := range o.victims.All() {
 				s.inflict(o.harm, s.machines[voter])
 			}
@@ -239,7 +239,7 @@ func (s *story) enact(spell []outage, at time.Duration) (connected int) {
 			h.start()
 		}
 	})
-	return s.voters() - (down | cutOff).Len()
+	return s.voters() - down.Or(cutOff).Len()
 }
 
 // sever adds to the links that are cut.
@@ -247,9 +247,9 @@ func (s *story) sever(site consensus.Set) {
 	s.hold = false
 	for voter := range s.cut {
 		if site.Has(voter) {
-			s.cut[voter] |= uint64(^site)
+			s.cut[voter] |= ^site[0]
 		} else {
-			s.cut[voter] |= uint64(site)
+			s.cut[voter] |= site[0]
 		}
 	}
 }

@@ -116,7 +116,7 @@ func (t *Tally) Hear(from int, a Attestation) {
 
 // Void lets nothing that has been heard so far count towards a release. Disputes stand.
 func (t *Tally) Void() {
-	t.ahead, t.aheadAmong = Attestation{}, 0
+	t.ahead, t.aheadAmong = Attestation{}, consensus.Set{}
 	for i := range t.voters {
 		t.voters[i] = voter{disputed: t.voters[i].disputed}
 	}

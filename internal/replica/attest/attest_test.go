@@ -10,7 +10,7 @@ func at(term, index uint64, hash byte) Attestation {
 	return Attestation{consensus.Position{Term: term, Index: index}, Hash{hash}}
 }
 
-const three, four, five consensus.Set = 0b1110, 0b11110, 0b111110
+var three, four, five = consensus.SetOf(1, 2, 3), consensus.SetOf(1, 2, 3, 4), consensus.SetOf(1, 2, 3, 4, 5)
 
 // fiveVoters has released batch 1, and executed 2 and 3 of term 1, and 4 of term 3.
 func fiveVoters() *Tally {

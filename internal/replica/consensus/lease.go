@@ -67,7 +67,7 @@ func (n *Node) keepEarly(p Packet) {
 func (n *Node) deserted() bool {
 	silent, stopped := 0, 0
 	voters := n.Voters()
-	for id := range (voters &^ Set(0).With(n.cfg.Self)).All() {
+	for id := range voters.Without(n.cfg.Self).All() {
 		p := &n.peers[id]
 		quiet := n.ticks - max(p.answeredAt, n.electedAt) - n.slack
 		if quiet > patientTicks {

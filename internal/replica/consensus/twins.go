@@ -59,12 +59,12 @@ func (h History) with(marks ...Mark) History {
 func (h History) marked(nonce uint64) History { return h.with(Mark{EraOf(h.Began), nonce}) }
 
 // Ignored returns the voters that follow a twin of this one's history.
-func (n *Node) Ignored() Set { return n.twins & n.Voters() }
+func (n *Node) Ignored() Set { return n.twins.And(n.Voters()) }
 
 // MeetTwin is rule 6 of history.go. It reports whether a packet comes from a twin of this voter's history, and must be ignored whole.
 func (n *Node) MeetTwin(p Packet) bool {
 	if !Twins(n.history, p.History) {
-		n.twins &^= Set(0).With(p.From)
+		n.twins = n.twins.Without(p.From)
 		return false
 	}
 	n.twins = n.twins.With(p.From)

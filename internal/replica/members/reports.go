@@ -33,10 +33,10 @@ type Report struct {
 	LowestServed int `json:",omitempty"` // the format level to which its release raises a cluster. Releases before 1.4.0 leave it out
 
 	Endings []uint64      `json:",omitempty"` // the boots that it knows to have ended
-	Waivers consensus.Set `json:",omitempty"` // the excused voters that its disk does without
+	Waivers consensus.Set `json:",omitzero"`  // the excused voters that its disk does without
 
-	TimeAmong  consensus.Set `json:",omitempty"` // see order.Clock.Among
-	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow
+	TimeAmong  consensus.Set `json:",omitzero"` // see order.Clock.Among
+	MayNotLead consensus.Set `json:",omitzero"` // the members that it would not follow
 
 	Untried []protocol.Hash `json:",omitempty"` // see upgrade.Compiler.Untried
 
@@ -50,7 +50,7 @@ type Report struct {
 	// These are set while the log is busy: see Watch.
 	Beacon   time.Duration `json:",omitempty"` // the most that it lets pass between packets to a neighbour, or to any voter while it leads
 	Jitter   time.Duration `json:",omitempty"` // how late its loop often is
-	SawStall consensus.Set `json:",omitempty"` // the voters that it has lately seen stand still for long, and go on
+	SawStall consensus.Set `json:",omitzero"`  // the voters that it has lately seen stand still for long, and go on
 
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration

@@ -51,25 +51,25 @@ type Roster struct {
 // NewRoster takes this replica's number, which is 0 for an observer.
 func NewRoster(l *loop.Loop, file cluster.File, self int, boot uint64) *Roster {
 	r := &Roster{loop: l, self: self, boot: boot, peers: make([]Peer, cluster.MaxVoters+1)}
-	r.SetMembers(file, 0)
+	r.SetMembers(file, consensus.Set{})
 	return r
 }
 
 // SetMembers takes the latest cluster file, and those whom the log's rolls count as voters. Either may lag, so the log
 // decides only for a member that the file shows on its way in or out. No quorum is counted here.
 func (r *Roster) SetMembers(file cluster.File, roll consensus.Set) {
-	r.file, r.voters, r.learners = file, 0, 0
+	r.file, r.voters, r.learners = file, consensus.Set{}, consensus.Set{}
 	for i, m := range file.Replicas {
 		switch number := i + 1; {
 		case m.Stage == voters.Removed:
-			roll &^= consensus.Set(0).With(number)
+			roll = roll.Without(number)
 		case m.Stage == voters.Voter || m.Stage != voters.Learner && roll.Has(number):
 			r.voters = r.voters.With(number)
 		default:
 			r.learners = r.learners.With(number)
 		}
 	}
-	r.counted = r.voters | roll
+	r.counted = r.voters.Or(roll)
 }
 
 // Votes reports whether a member is a voter.
@@ -112,7 +112,7 @@ func (r *Roster) ByBoot(boot uint64) int {
 	if boot == r.boot {
 		return r.self
 	}
-	for member := range (r.voters | r.learners).All() {
+	for member := range r.voters.Or(r.learners).All() {
 		if r.peers[member].reportedBy == boot {
 			return member
 		}
@@ -133,10 +133,12 @@ func (r *Roster) Others() iter.Seq2[int, *Peer] { return r.those(r.voters, alway
 func (r *Roster) Learners() iter.Seq2[int, *Peer] { return r.those(r.learners, always) }
 
 // Everyone yields every other voter and learner.
-func (r *Roster) Everyone() iter.Seq2[int, *Peer] { return r.those(r.voters|r.learners, always) }
+func (r *Roster) Everyone() iter.Seq2[int, *Peer] { return r.those(r.voters.Or(r.learners), always) }
 
 // Following yields those of them that are reachable.
-func (r *Roster) Following() iter.Seq2[int, *Peer] { return r.those(r.voters|r.learners, r.Reachable) }
+func (r *Roster) Following() iter.Seq2[int, *Peer] {
+	return r.those(r.voters.Or(r.learners), r.Reachable)
+}
 
 func always(int) bool { return true }
 
@@ -144,7 +146,7 @@ func always(int) bool { return true }
 // The others remember all that they have released since that roll.
 func (r *Roster) GoneSince(packed consensus.PackedRoll) (names []string) {
 	seats := packed.Unpack(r.file.Founders()).Seats
-	for voter := range (r.voters | r.learners).All() {
+	for voter := range r.voters.Or(r.learners).All() {
 		var boot uint64
 		if voter == r.self {
 			boot = r.boot
@@ -241,7 +243,7 @@ func (r *Roster) within(at, ticks int) bool { return at != 0 && r.loop.Ticks()+1
 // Informed reports whether a majority has reported lately. When a partition heals, any packet
 // makes a voter reachable again, by an old report that says neither whom it hears nor how far it is.
 func (r *Roster) Informed() bool {
-	fresh := (r.voters & consensus.Set(0).With(r.self)).Len()
+	fresh := r.voters.And(consensus.SetOf(r.self)).Len()
 	for _, p := range r.InReach() {
 		// The echo dates a report by our clock, however long it was on its way.
 		if r.loop.Elapsed()-p.Report.Echo < p.RoundTrip()+SilenceTicks*consensus.TickInterval+r.loop.SlackTime() {

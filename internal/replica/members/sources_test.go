@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/loop"
 )
 
 func TestASnapshotComesFromFurtherAwayOnlyIfItIsMuchNewer(t *testing.T) {
 	const batchGap = 2 * time.Millisecond
-	r := &Roster{self: 1, voters: 0b1110, loop: new(loop.Loop)}
+	r := &Roster{self: 1, voters: consensus.SetOf(1, 2, 3), loop: new(loop.Loop)}
 	voter := func(away, newerBy time.Duration) Peer {
 		report := &Report{Snapshot: 1 + uint64(newerBy/batchGap), RoundTrips: []time.Duration{1: away}}
 		return Peer{heardAt: 1, roundTrips: [2]time.Duration{away}, Report: report}

@@ -79,12 +79,12 @@ func (w *Watch) Promise(own *Report, servedFor int) {
 		w.busyUntil = now + busyFor
 	}
 	if w.lastBatch = own.Last; now >= w.busyUntil || !own.Serving || !r.VotesHere() {
-		w.beacon, w.neighbours, w.silent, w.long = 0, 0, 0, 0
+		w.beacon, w.neighbours, w.silent, w.long = 0, consensus.Set{}, consensus.Set{}, consensus.Set{}
 		return
 	}
 	lateness := w.lateness
 	slices.Sort(lateness[:])
-	own.Jitter, w.neighbours = lateness[jitterTicks-1-rareStalls], 0
+	own.Jitter, w.neighbours = lateness[jitterTicks-1-rareStalls], consensus.Set{}
 	for voter := range r.Others() {
 		if r.Member(voter).Site == r.Member(r.self).Site {
 			w.neighbours = w.neighbours.With(voter)
@@ -95,7 +95,7 @@ func (w *Watch) Promise(own *Report, servedFor int) {
 	}
 	stalled, strains := own.SawStall, append(make([]time.Duration, 0, 16), own.strain())
 	for _, p := range r.InReach() {
-		stalled, strains = stalled|p.Report.SawStall, append(strains, p.Report.strain())
+		stalled, strains = stalled.Or(p.Report.SawStall), append(strains, p.Report.strain())
 	}
 	slices.Sort(strains)
 	w.strain = max(own.Jitter, strains[(len(strains)-1)/2])
@@ -155,14 +155,14 @@ func (w *Watch) HearsOthers() bool {
 // Look brings Silent up to date. It returns who is due a beacon, and how soon it wants to run again, or 0.
 func (w *Watch) Look(now time.Duration, leader int) (due consensus.Set, wait time.Duration) {
 	if w.beacon == 0 {
-		return 0, 0
+		return consensus.Set{}, 0
 	}
 	// Silence counts only while this voter runs, since the others may share its machine or its fate.
 	if now > w.lookedAt+w.beacon+waryBeacon {
 		w.awakeAt = now
 	}
 	w.lookedAt, wait = now, w.beacon
-	w.silent, w.neighbours = w.silent&w.roster.voters, w.neighbours&w.roster.voters
+	w.silent, w.neighbours = w.silent.And(w.roster.voters), w.neighbours.And(w.roster.voters)
 	for voter, p := range w.roster.Reporting() {
 		v, near := &w.voters[voter], w.neighbours.Has(voter)
 		if left := v.sentAt + w.beacon - now; (near || leader == w.roster.self) && w.roster.Reachable(voter) {

@@ -129,7 +129,7 @@ func (c *Clock) Among() consensus.Set { return c.among }
 // One that has been paused may think so for a moment. So a jump is confirmed only once the cluster has logged that time.
 func (c *Clock) Confirm() {
 	if !c.confirmed && c.floor.Load() >= c.jumpedTo-closeBy {
-		c.among, c.confirmed, c.steady = 0, true, c.agreed.Load()
+		c.among, c.confirmed, c.steady = consensus.Set{}, true, c.agreed.Load()
 	}
 }
 
@@ -167,7 +167,7 @@ func (c *Clock) Set(roster *members.Roster) {
 		}
 		if walls = append(walls, p.Report.Wall+age); p.Report.Inherited != 0 {
 			inherited = append(inherited, p.Report.Inherited+age)
-		} else if among := p.Report.TimeAmong; (among == 0 || among == roster.Counted()) && p.Report.Time != 0 {
+		} else if among := p.Report.TimeAmong; (among.Empty() || among == roster.Counted()) && p.Report.Time != 0 {
 			reckonings = append(reckonings, p.Report.Time+age)
 		}
 	}

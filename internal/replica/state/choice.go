@@ -89,7 +89,7 @@ func (c *Choice) Give(number uint64, acceptLoss bool) error {
 	if !roster.VotesHere() {
 		return fmt.Errorf("replica %s is a learner, and has no say: name a voter", c.cfg.Name)
 	}
-	o := &order{named: consensus.Set(0).With(roster.Self())}
+	o := &order{named: consensus.SetOf(roster.Self())}
 	for member, p := range roster.Everyone() {
 		if p.Report == nil {
 			continue
@@ -164,13 +164,13 @@ func (c *Choice) stands() bool {
 // pursue is the chosen voter's tick.
 func (c *Choice) pursue() {
 	o, s, roster := c.order, c.keeper.Snapshots, c.cfg.Roster
-	following, furthest := consensus.Set(0).With(roster.Self()), uint64(0)
+	following, furthest := consensus.SetOf(roster.Self()), uint64(0)
 	for member, p := range roster.Following() {
 		if r := p.Report; o.named.Has(member) && c.heededIn(r) {
 			following, furthest = following.With(member), max(furthest, r.Released, r.Offered, r.Snapshot)
 		}
 	}
-	all := following&o.named == o.named
+	all := following.And(o.named) == o.named
 	if all && o.heededAt == 0 {
 		o.heededAt = c.cfg.Loop.Elapsed()
 		return
@@ -266,7 +266,7 @@ func (c *Choice) step(what string, f func() error, then func()) {
 
 // final is rule 5. A voter that has heeded a later order has told that one's giver how far it is, and so counts holders no more.
 func (c *Choice) final() bool {
-	holders := consensus.Set(0).With(c.cfg.Roster.Self())
+	holders := consensus.SetOf(c.cfg.Roster.Self())
 	for voter, p := range c.cfg.Roster.InReach() {
 		switch r := p.Report.Choice; {
 		case r == nil:
