@@ -112,3 +112,26 @@ func TestDistanceAloneCallsForNoGapButALongOverloadDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGapIsNoLongerThanTheQueueBeyondWhatIsBearable(t *testing.T) {
+	const ms, calm = time.Millisecond, 20 * time.Millisecond
+	g := gap{wanted: 10_000}
+	var now time.Duration
+	for _, c := range []struct{ lasting, queueing, want time.Duration }{
+		{time.Second, 0, 0},
+		{gapReview, 20 * ms, 0}, // a short stall
+		{time.Second, bearable, 0},
+		{time.Second, bearable + 8*ms, 8 * ms},
+		{time.Second, 100 * ms, longestGap},
+		{time.Second, 0, 0},
+	} {
+		for range c.lasting / gapReview {
+			now += gapReview
+			g.messages.Add(int64(3 * g.wanted * gapReview.Seconds()))
+			g.review(now, calm+c.queueing, 0)
+		}
+		if (g.get() - c.want).Abs() > ms {
+			t.Errorf("the gap is %v, for %+v", g.get(), c)
+		}
+	}
+}
