@@ -23,6 +23,23 @@ func appendMessage(b []byte, message proto.Message) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(b, message)
 }
 
+// likelySize is seldom less than a message's, and takes no time to find.
+func likelySize(message proto.Message) int {
+	const otherFields = 96
+	size := otherFields
+	switch m := message.(type) {
+	case *api.Commands:
+		for _, c := range m.Commands {
+			size += otherFields + len(c.Arguments) + len(c.Json)
+		}
+	case *api.Answers:
+		for _, a := range m.Answers {
+			size += otherFields + len(a.Reply) + len(a.Json)
+		}
+	}
+	return size
+}
+
 // appendWithList takes a message and its field 1.
 func appendWithList[M any](b []byte, m proto.Message, list *[]*M, appendOne func([]byte, *M) ([]byte, error)) (_ []byte, err error) {
 	items := *list

@@ -10,8 +10,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -19,10 +17,7 @@ import (
 // Protocol is its name in ALPN.
 const Protocol = "rulebook/1"
 
-const (
-	lengthBytes = 4
-	keptBytes   = 4 << 10 // A larger buffer serves only one message, since no budget counts an idle one.
-)
+const lengthBytes = 4
 
 // Reader reads one end's messages.
 type Reader struct {
@@ -57,9 +52,9 @@ func (r *Reader) next(take func([]byte) error) error {
 		r.Hold(length)
 		defer r.Hold(-length)
 	}
-	room := frames.Get().(*[keptBytes]byte)
-	defer frames.Put(room)
-	message := slices.Grow(room[:0], length)[:length]
+	room := takeBuffer(length)
+	defer room.giveBack()
+	message := room.bytes[:length]
 	if _, err := io.ReadFull(r.from, message); err != nil {
 		return err
 	}
@@ -80,17 +75,14 @@ func (r *Reader) length() (int, error) {
 // Writer sends one end's messages, each in one write. One goroutine uses it at a time.
 type Writer struct{ to io.Writer }
 
-// frames are shared by all connections. One of a connection's own would have left the processor's cache between two messages.
-var frames = sync.Pool{New: func() any { return new([keptBytes]byte) }}
-
 // NewWriter returns a Writer.
 func NewWriter(to io.Writer) *Writer { return &Writer{to: to} }
 
 // Send sends a message.
 func (w *Writer) Send(m proto.Message) error {
-	room := frames.Get().(*[keptBytes]byte)
-	defer frames.Put(room)
-	frame, err := appendMessage(room[:lengthBytes], m)
+	room := takeBuffer(likelySize(m))
+	defer room.giveBack()
+	frame, err := appendMessage(room.bytes[:lengthBytes], m)
 	if err != nil {
 		return err
 	}
