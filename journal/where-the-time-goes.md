@@ -9,3 +9,93 @@ One machine cannot hold seven voters of 30 million accounts, and its replicas sh
 3. What stops seven voters of 8 cores short of 300,000 commands a second in a rewrite?
 
 The smallest cluster that answers them has eleven machines of 8 cores: seven voters, a load machine at each site, and the checker.
+
+## Method
+
+The build was ef149bb4, with default settings, 30 million accounts (9.3 GB) and 1,000 clients. The machines were shared virtual ones with AMD EPYC processors, and none was replaced. Their network is a tunnel, which costs each of them 0.6 cores and each hop about a millisecond.
+`rewrite-30m.json` was cut to 200 s. **Each row is one run.** A script on each machine read `/proc` and the replica's `/metrics` once a second, and three voters were profiled for 12 s before and in the rewrite.
+Every answer and every final account of all five runs was right. One run failed the drill, for a false alarm that a link was too narrow.
+
+## The first finding: a core that sleeps is slow to wake
+
+Before the first run we spun all cores for 6 s, and the hosts took 0.01 cores from each machine. Under the load, they took up to 3.4. We had always read such *stolen* time as a host that was full. It is not:
+
+| Eight threads on each machine, for 6 s | Stolen cores, least to most of 11 machines |
+|---|--:|
+| Work for 0.1 ms, and sleep for 0.2 | 0.03 to 2.19 |
+| The same, beside spinning threads of idle priority | 0.01 to 0.27 |
+
+A virtual core with nothing to do halts, and its host gives the real core away. The next wake-up waits to get it back. Linux can poll for a while before it halts (`guest_halt_poll_ns`), and these machines had that set to 0.
+
+| Machines | Stolen from a voter | Floor, median | p50 | Calm p99 | Rewrite's windows | Rewrite | Elections |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| As they came | 0 to 3.4 | 58 ms | 37 | 53 to 129 | 55 to 1,044 | 140 s | 3 |
+| Polling for 20 ms, on 8 cores | 0.4 to 0.6 | 47 | 35 | 57 to 300 | 56 to 142 | 166 s | 26 |
+| **Polling for 20 ms, on 7 cores** | 0.00 to 0.04 | **27** | **20** | **30 to 37** | **34 to 89** | **45 s** | 1 |
+
+The first row proves nothing about waits, since its floor is over 50 ms. In the second, every busy machine lost the same 6%. We infer that a machine's host allows it 8 cores in all, devices included, and stops it for a few milliseconds in every 100 when it takes more.
+So we took one core offline. The third row's calm windows leave out three in which the floor rose too (45, 56 and 89 ms).
+**This is a setting of the machines, and no gain of Rulebook's.** It lets us see what is ours, so the rest of this page uses it.
+
+## The table
+
+60,000 commands a second. The limits leave out the tunnel.
+
+| | Took | The limit | How the limit is counted |
+|---|--:|--:|---|
+| A typical call | 20 ms | 10.5 ms | Two thirds of the callers need one round trip between A and B. Add a sync of 0.4 ms |
+| The slowest 1%, calm | 31 to 36 ms | 20.5 ms | Site C needs a round trip to A. The floor, with the tunnel, was 26 to 28 |
+| The slowest 1%, in the rewrite's median window | 40 ms | 20.5 ms | The same |
+| **The slowest 1%, in its worst window** | **89 ms** | 20.5 ms | The same. That window's floor was 28 |
+| From submitted to active | 1.0 s | 0.1 s | Sending the module. No limit is known for compiling |
+| The rewrite | 45 s | 2 s | Reading and writing 9.3 GB at 10 GB/s. At today's 2 µs a record, the 4 idle cores would need 15 s |
+
+| Phase, over the seven voters | Half had finished | Six had | The last had | Why it was last |
+|---|--:|--:|--:|---|
+| Compiling the new rules | 0.72 s | 0.79 s | 0.80 s | A slower machine |
+| The rewrite | 45 s | 45 s | 45 s | Its steps are in the log, so all go at the pace of the slowest |
+| One snapshot under load, of four | 29 s | | 30 s | It is paced |
+
+| A call's mean wait in the rewrite, ms | At A | At B | At C | It is |
+|---|--:|--:|--:|---|
+| `admit` and `gather` | 0.5 | 0.8 | 0.8 | Waiting for the loop and for company |
+| `order` | 3.0 | 13.3 | 22.6 | Waiting for the network and for a batch |
+| `queue` and `execute` | 1.7 | 2.7 | 3.0 | Computing. It is 1.3 when calm |
+| `attest` | 10.1 | 1.4 | 1.4 | Waiting for the network. Syncs take 0.4 to 0.8 of it |
+| To the voter and back, and the client's gap | 2 to 3 | 2 to 3 | 2 to 3 | The rest of the median, and not timed |
+
+| A voter's 7 cores, mean | Calm | In the rewrite |
+|---|--:|--:|
+| Computing: calls | 0.7 | 1.1 |
+| Computing: the sweep | | 1.2 |
+| Computing: the loop, the server and the collector | 0.3 | 0.3 |
+| Sending: sockets and TLS | 0.3 | 0.3 |
+| Sending: the tunnel and the kernel's interrupts | 0.9 | 0.8 |
+| Waking threads | 0.2 | 0.2 |
+| The log, and waiting for the disk | 0.2 | 0.1 |
+| Idle, since no call had come | 4.1 | 2.5 |
+
+The rest went to the kernel's other work and to the measuring script. The disk was busy for 8 to 28% of the time.
+
+**Why the last calls were last.** Calls mostly wait for the distances, and the machines have cores to spare. But each voter answers a seventh of the callers, which is far more than 1%, so the one slowest voter sets the p99.
+In the worst window that was c2, which had more work: it began a snapshot in mid-sweep. Its calls spent 13 ms in `queue` and `execute`, against 1.6 elsewhere. In the window of 53 ms it was b1, a slower machine, at the sweep's top pace.
+Threads also stood runnable for 0.7 to 1.3 s in each second, beside 2 to 3 idle cores. So this is a tail, and the cure is to move or shrink the slow voter's work.
+
+## Pushed to its limits
+
+The same machines, with 7 polling cores.
+
+| Load | p50, ms | p99, ms | Floor | The slowest voter's machine lane was busy |
+|---|--:|--:|--:|--:|
+| 200,000 a second, calm | 31 | 50 to 56 | 34 | 71% |
+| 300,000, calm | 40 | 57 to 70 | 31 to 33 | 95%, while it wrote a snapshot |
+| 300,000, in a rewrite | 54 to 143 | 97 to 499 | 31 to 33 | 98% |
+| The same, in a second run | 88 to 509 | 330 to 883 | 32 to 34 | 98% |
+| 460,000, in a rewrite | 905 to 1,827 | up to 3,277 | 30 | 99%. It answered about 410,000 |
+
+Here the machines are busy, so each must be given less to do. A command costs 12 to 16 µs, where the hardware allows 1.35. The one goroutine that commits calls is full while 0.5 to 2 cores idle. Four more things showed:
+
+- At 300,000, about 14 ms of the calm median is outside the replicas' stages. We blame the gap that they ask of clients.
+- The sweep kept its least pace in an overload that it helped to cause, though the calls themselves were converting enough records.
+- Site A was cut off for 30 s in that second run, and the longest wait was 1.6 s. Its voters then needed 26, 60 and 134 s to catch up, against a limit of 30. A wiped voter fetched the oldest snapshot there was, and needed 186 s.
+- Opening the accounts caused 19 takeovers in 17 s on quiet machines. A leader that woke from a stall often took the lead back from its successor, and once neither won.
