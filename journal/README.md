@@ -179,6 +179,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [What callers leave](what-callers-leave.md): a sweep paced by the longest waits, a gap only while answers queue, early collections that lost, and a target still missed.
 - [Takeovers, fewer workers and rarer snapshots, measured together](release-1.5.0-against-1.4.0.md): against release 1.4.0, and the targets that are still missed.
 - [Where the time goes, at full size](where-the-time-goes.md): a call's wait, a voter's time and the rewrite's phases on seven machines, beside their limits.
+- [Why the ledger is not divided](one-log.md): many logs with calls across them were designed, prototyped and attacked, and not built.
 - [A starved voter](a-starved-voter.md): why it moved the leader, and how it now counts as away.
 - [The stalls in a sweep](the-sweeps-stalls.md): backing pages locked the memory map, and undo logs kept growing.
 - [The lone slow window](the-lone-slow-window.md): the kernel wrote back an earlier build; voters that flushed together; snapshots that yield to a sweep.
