@@ -231,3 +231,9 @@ const (
 	// SignedArchives keeps the moment of the raise in the state. A reader with credentials requires an archive to be signed from there on.
 	SignedArchives Behaviour = 6
 )
+
+// Level 6: snapshots.
+const (
+	// SnapshotsHaveLexicons lets a snapshot's file code its records by their common words. Before, all its blocks are in s2.
+	SnapshotsHaveLexicons Behaviour = 6
+)

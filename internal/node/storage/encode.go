@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/size"
 )
@@ -35,6 +36,9 @@ func encodeSnapshot(ctx context.Context, w io.Writer, meta consensus.SnapshotMet
 		return chain{}, err
 	}
 	e := &encoder{ctx: ctx, w: w, pace: pace, width: widthAt(pace)}
+	if release.SnapshotsHaveLexicons.At(meta.Level) {
+		e.chooser = new(chooser)
+	}
 	defer e.abandon()
 	if err := e.emit(append(make([]byte, lengthSize), header...)); err != nil {
 		return chain{}, err
@@ -71,15 +75,18 @@ type encoder struct {
 	state   divisibleState // or nil
 	width   int
 	started []*packing // oldest first
+	chooser *chooser   // nil if all blocks must be in s2
+	lexicon *lexicon   // the last one in the file
 }
 
 // A packing is a piece on its way to becoming blocks. Only a large one becomes several.
 type packing struct {
-	piece  table.Piece
-	done   sync.WaitGroup
-	plain  []byte
-	blocks [][]byte // each after room for a length
-	err    error
+	piece          table.Piece
+	done           sync.WaitGroup
+	lexicon        *lexicon // or nil
+	plain, scratch []byte
+	blocks         [][]byte // each after room for a length
+	err            error
 }
 
 func (p *packing) pack() {
@@ -90,10 +97,20 @@ func (p *packing) pack() {
 	for plain := range slices.Chunk(p.plain, blockSize) {
 		last := len(p.blocks)
 		p.blocks = slices.Grow(p.blocks, 1)[:last+1]
-		block := slices.Grow(p.blocks[last][:0], lengthSize+s2.MaxEncodedLen(len(plain))+sumSize)
-		payload := s2.Encode(block[lengthSize:cap(block)], plain) // fits, so it is in place
-		p.blocks[last] = block[:lengthSize+len(payload)]
+		p.blocks[last] = p.compress(p.blocks[last], plain)
 	}
+}
+
+// compress makes a block in a buffer's memory.
+func (p *packing) compress(buffer, plain []byte) []byte {
+	block := slices.Grow(buffer[:0], lengthSize+s2.MaxEncodedLen(len(plain))+sumSize)[:lengthSize]
+	if p.lexicon != nil {
+		if block = p.lexicon.code(block, plain, &p.scratch); len(block) <= len(plain) {
+			return block
+		}
+	}
+	payload := s2.Encode(block[lengthSize:cap(block)], plain) // fits, so it is in place
+	return block[:lengthSize+len(payload)]
 }
 
 func (e *encoder) startAll(state io.WriterTo) error {
@@ -145,7 +162,9 @@ func (e *encoder) start(piece table.Piece) (err error) {
 			return err
 		}
 	}
-	p.piece = piece
+	if p.piece = piece; e.chooser != nil {
+		p.lexicon = e.chooser.lexicon
+	}
 	e.started = append(e.started, p)
 	if e.width == 1 {
 		p.pack() // on the caller's thread, which may have a low priority
@@ -164,6 +183,15 @@ func (e *encoder) finish() (*packing, error) {
 	}
 	if err := p.piece.Done(); err != nil {
 		return nil, err
+	}
+	if p.lexicon != nil && p.lexicon != e.lexicon {
+		e.lexicon = p.lexicon
+		if err := e.emit(p.lexicon.appendTo(make([]byte, lengthSize))); err != nil {
+			return nil, err
+		}
+	}
+	if e.chooser != nil {
+		e.chooser.follow(p.plain)
 	}
 	for i, block := range p.blocks {
 		if err := e.pace.wait(e.ctx, min(len(p.plain)-i*blockSize, blockSize), e.perSecond()); err != nil {
