@@ -98,10 +98,8 @@ func stateToSave(b *testing.B) *machine.Machine {
 // openAndServe opens the accounts, and then serves until the state keeps enough receipts.
 func openAndServe(b *testing.B, file *workload.File) *machine.Machine {
 	r := &rig{b: b, population: file.Population(), now: launch, life: time.Second}
-	genesis := machine.Genesis{Seed: 1, Voters: voters, Time: launch, Module: module(b, "v1"), Level: release.LowestServed}
-	if bytes := int64(file.Accounts) * 400; bytes > 16<<30 { // only then is its backup of no use to an earlier release
-		genesis.Level, genesis.Limits.StateBytes = release.Highest, bytes
-	}
+	genesis := machine.Genesis{Seed: 1, Voters: voters, Time: launch, Module: module(b, "v1"), Level: release.Highest}
+	genesis.Limits.StateBytes = int64(file.Accounts) * 1000
 	r.machine = must(machine.New(genesis, snapshotOptions()))(b)
 	for op := range r.population.Provision() {
 		if r.addCall(r.population.Args(op)); len(r.batch) == 256 {
