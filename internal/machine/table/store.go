@@ -17,29 +17,41 @@ type workspace struct {
 // store writes a body, or removes its key, given what that adds to the sum. It leaves the
 // table's totals alone. It reports false, and changes no record, if the writer must put it off.
 func (t *Table) store(w *writer, hash uint32, b body, exists bool, gain Sum) bool {
-	p := t.writableBy(&w.workspace, hash)
+	p := t.partition(hash)
 	pos, existed := seek(t.pool, p, hash, b.key(), &w.scratch)
+	if !existed || !exists {
+		p = t.writableBy(&w.workspace, hash)
+	}
 	for ; !existed && exists && p.Full(); p = t.partition(hash) {
 		if !t.maySplit(w, p) {
 			return false
 		}
 		t.splitBy(w, p)
 	}
-	p.sum = p.sum.Plus(gain)
+	sum, live := p.sum.Plus(gain), p.live
 	var old, next body
 	if existed {
 		_, header := peek(t.pool, p.Slots[pos])
-		if p.live -= uint32(cellSize(header.size())); header.headed() {
+		if live -= uint32(cellSize(header.size())); header.headed() {
 			old = read(t.pool, p.Slots[pos], &w.scratch)
 		}
 	}
 	if exists {
-		p.live += uint32(cellSize(len(b)))
+		live += uint32(cellSize(len(b)))
 		next = b
 	}
 	if old != nil || next.headed() {
 		t.note(w, hash, old, next)
 	}
+	if t.reader(p.epoch, p) != nil {
+		before := p.chain.Pages.Bytes()
+		t.patch(&w.workspace, p, pos, slotOf(hash, w.add(t.pool, p, b)), sum, live)
+		if t.double(p.chain.Pages.Bytes()-before, p.chainEpoch, p); p.oversized() || t.wasteful(p) {
+			t.tidy(w, t.writableBy(&w.workspace, hash))
+		}
+		return true
+	}
+	p.sum, p.live = sum, live
 	switch {
 	case exists && existed:
 		if t.shared(p) || !w.overwrite(t.pool, p, p.Slots[pos], b) {
