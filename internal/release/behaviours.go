@@ -210,6 +210,8 @@ const (
 const (
 	// SuccessorsKeepTheirRoom gives a revoked name's successor the same room for long-lived receipts as any caller. Before, it has only the overdraft.
 	SuccessorsKeepTheirRoom Behaviour = 6
+	// TebibyteOfRecords lets the quota of records reach 1 TiB. Before, it ends at 256 GiB.
+	TebibyteOfRecords Behaviour = 6
 )
 
 // Level 6: upgrades.

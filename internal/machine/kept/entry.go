@@ -127,6 +127,22 @@ func read(pool *pages.Pool, a pages.Addr, scratch *[]byte) (fields []byte, room 
 	return pool.Read(a+pages.Addr(n), int(length), scratch), padded(n + int(length))
 }
 
-func addrOf(s pages.Slot) pages.Addr { return s.Addr() }
+// MaxBytes is the most memory that a set can address. That is less than a pool holds, so its slots keep more of a hash
+// than an index asks for, and a look-up rarely has to read the entry of another id.
+const MaxBytes = 1 << 40
 
-func slotOf(hash uint32, a pages.Addr) pages.Slot { return pages.NewSlot(hash, a) }
+const (
+	unitMask = MaxBytes/unit - 1
+	hashMask = ^uint32(unitMask >> 32)
+)
+
+func addrOf(s pages.Slot) pages.Addr { return pages.Addr(s&unitMask) * unit }
+
+func hashOf(s pages.Slot) uint32 { return uint32(s>>32) & hashMask }
+
+func slotOf(hash uint32, a pages.Addr) pages.Slot {
+	if a >= MaxBytes {
+		panic("kept: out of memory: the receipts take over 1 TiB")
+	}
+	return pages.Slot(hash&hashMask)<<32 | pages.Slot(a/unit)
+}

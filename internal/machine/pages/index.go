@@ -26,8 +26,8 @@ const (
 	slots = 502 // leaves 56 bytes of the page to the Index's owner
 	// Fullness is the most slots that an Index has in use.
 	Fullness = 400
-	// MaxDepth bounds splitting. A billion random hashes stay short of it. Chosen or repeated
-	// ones do not, so the owner of an index must refuse, or hold elsewhere, what a full one of this depth cannot take.
+	// MaxDepth bounds splitting, unless the owner of an index expects billions of hashes. One billion random ones stay short of it.
+	// Chosen or repeated ones do not, so the owner must refuse, or hold elsewhere, what a full one of this depth cannot take.
 	MaxDepth = 22
 )
 
@@ -43,7 +43,7 @@ func (s Span) Last() uint32 { return s.First | ^uint32(0)>>s.Depth }
 // Size returns the number of hashes in the span.
 func (s Span) Size() uint64 { return 1 << (32 - s.Depth) }
 
-// Halves returns the lower and upper half of a span that is short of MaxDepth.
+// Halves returns the lower and upper half of a span.
 func (s Span) Halves() (Span, Span) {
 	return Span{s.First, s.Depth + 1}, Span{s.First | 1<<(31-s.Depth), s.Depth + 1}
 }

@@ -55,9 +55,9 @@ func churn(t *testing.T, p *Pool, owner byte) {
 }
 
 func TestASlotHoldsAnyAddress(t *testing.T) {
-	for _, a := range []Addr{Unit, 64<<30 - Unit, 64 << 30, MaxBytes - Unit} {
+	for _, a := range []Addr{Unit, 64<<30 - Unit, 64 << 30, 1 << 40, MaxBytes - Unit} {
 		for _, hash := range []uint32{0, 0x12345678, 0xffffffff} {
-			if s := NewSlot(hash, a); s.Addr() != a || s.Hash() != hash&^0xf {
+			if s := NewSlot(hash, a); s.Addr() != a || s.Hash() != hash&^0x3f {
 				t.Errorf("the slot of %x and %x has %x and %x", hash, a, s.Hash(), s.Addr())
 			}
 		}

@@ -17,14 +17,20 @@ type Quotas struct {
 	LongReceipts int64 // Limits.LongReceiptBytes
 }
 
+// MostForUsualCrowds is the quota of records above which the table makes room for billions of keys.
+const MostForUsualCrowds = 256 << 30
+
 // MostQuotasAt returns the largest value of each quota at a format level. A host can address that much, and its memory may hold less.
 func MostQuotasAt(level int) Quotas {
 	// Records have one pool, and all receipts another. The rest of each is for overdrafts, indexes, gaps, and what views and undo logs hold.
-	most := int64(pages.MaxBytes / 4)
-	if !release.LargeQuotas.At(level) {
-		most = 24 << 30
+	const records, receipts = pages.MaxBytes / 4, kept.MaxBytes / 8
+	switch {
+	case release.TebibyteOfRecords.At(level):
+		return Quotas{records, receipts, receipts}
+	case release.LargeQuotas.At(level):
+		return Quotas{MostForUsualCrowds, receipts, receipts}
 	}
-	return Quotas{most, most / 2, most / 2}
+	return Quotas{24 << 30, 12 << 30, 12 << 30}
 }
 
 // QuotasFor returns the largest quotas that fit a machine's memory, and a format level.

@@ -20,11 +20,13 @@ const (
 	cellHeader = 2
 	continued  = 1 << 15 // marks the size of a cell that has a tail
 	parity     = 1 << 14 // makes the ones in such a size and those six bytes even, lest a flipped bit send a write elsewhere
-	tailBits   = 12      // for its units
+	tailBits   = 10      // for its units
 	mostTail   = (1<<tailBits - 1) * unit
 )
 
 const _ = uint((parity-1)*unit - (cellHeader + bodyHeader + MaxKey + MaxValue)) // a cell's size must fit below its marks
+
+const _ = uint64(1<<(48-tailBits) - pages.MaxBytes/unit) // and a tail's address beside its size
 
 func padded(n int) int { return (n + unit - 1) &^ (unit - 1) }
 

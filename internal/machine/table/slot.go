@@ -8,7 +8,7 @@ import (
 
 // A slot has no room for a whole hash. So it leaves out the top bits, which all the keys
 // of a partition share, unless the table is tiny. What it keeps is the hash's tag.
-const impliedBits = 4
+const impliedBits = 6
 
 const _ = -(pages.HashMask ^ (lastHash >> impliedBits << impliedBits)) // a slot keeps just a tag
 

@@ -1,0 +1,47 @@
+package table
+
+import (
+	"fmt"
+	"testing"
+)
+
+// Keys that share 22 bits of a hash take too long to find, so this makes the crowds far wider than they ever are.
+func TestACrowdIsCountedInAllItsPartitions(t *testing.T) {
+	table := New(seed, 0)
+	defer table.Close()
+	fill(table, 3*MaxCrowd, 40, 1)
+	recorder := table.NewRecorder()
+	for bits, wantCrowded := range map[uint8]bool{1: true, 3: false} {
+		table.crowdBits = bits
+		for i := range 20 {
+			recorder.Begin(table.Pending())
+			_, _, number := recorder.Get(fmt.Append(nil, "new ", i))
+			recorder.Put(number, nil, 1)
+			if key := table.Crowded(recorder.End()); (key != nil) != wantCrowded {
+				t.Errorf("with %d crowds for %d keys, it finds %q crowded", 1<<bits, table.Len(), key)
+			}
+		}
+	}
+}
+
+func TestPartitionsAsNarrowAsACrowdAreSavedAndSwept(t *testing.T) {
+	table, want := New(seed, 0), model{}
+	defer table.Close()
+	table.SetNarrowCrowds(true)
+	for i := range 1000 {
+		r := Record{fmt.Append(nil, i), []byte("value"), 1}
+		table.Put(r)
+		for want[string(r.Key)] = r; i < 5 && table.partition(table.hash(r.Key)).Span().Depth < table.crowdBits; {
+			table.split(table.partition(table.hash(r.Key)))
+		}
+	}
+	w := startWriting(table.View(nil), want)
+	w.advance(t, 1<<20)
+	w.close()
+	var undo Undo
+	if _, err := table.BeginSweep(1, 2).Step(nil, growBy(9), passAll, &undo); err != nil || table.Count(2) != 1000 {
+		t.Fatalf("the step converted %d records, with %v", table.Count(2), err)
+	}
+	table.Revert(&undo)
+	want.check(t, table)
+}
