@@ -99,7 +99,7 @@ func stateToSave(b *testing.B) *machine.Machine {
 func openAndServe(b *testing.B, file *workload.File) *machine.Machine {
 	r := &rig{b: b, population: file.Population(), now: launch, life: time.Second}
 	genesis := machine.Genesis{Seed: 1, Voters: voters, Time: launch, Module: module(b, "v1"), Level: release.Highest}
-	genesis.Limits.StateBytes = int64(file.Accounts) * 1000
+	genesis.Limits.StateBytes = int64(file.Accounts) * 450
 	r.machine = must(machine.New(genesis, snapshotOptions()))(b)
 	for op := range r.population.Provision() {
 		if r.addCall(r.population.Args(op)); len(r.batch) == 256 {
