@@ -14,7 +14,7 @@ import (
 // triesEach is how often a copy from one source is attempted in a row. The second resumes the first.
 const triesEach = 2
 
-// Source is part of state.Others. It waits a moment after a start, or the first voter to be heard would be the only choice.
+// Source is part of state.Others. It waits a moment after the first voter has been heard, or that would be the only choice.
 func (r *voting) Source(needed uint64, failures int) (from cluster.Replica, snapshot uint64) {
 	all := r.roster.SnapshotSources(needed, r.raft.Leader(), r.scale.batchGap)
 	sources := slices.DeleteFunc(slices.Clone(all), func(member int) bool { return !r.entitled(member) })
@@ -28,7 +28,11 @@ func (r *voting) Source(needed uint64, failures int) (from cluster.Replica, snap
 			r.passedOver = append(r.passedOver, r.roster.Name(learner))
 		}
 	}
-	if len(sources) == 0 || r.loop.Ticks() < meetTicks && len(r.roster.Silent()) > 0 {
+	silent := len(r.roster.Silent())
+	if silent >= r.roster.Voters()-1 && len(all) == 0 {
+		r.aloneAt = r.loop.Ticks()
+	}
+	if len(sources) == 0 || r.loop.Ticks() < r.aloneAt+meetTicks && silent > 0 {
 		return from, 0
 	}
 	voter := sources[failures/triesEach%len(sources)]
