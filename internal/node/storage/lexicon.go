@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"github.com/klauspost/compress/s2"
+
+	"example.com/rulebook/internal/machine/pages"
 )
 
 // Records are short and come in the order of their hashes, so what repeats among them is not phrases from nearby, but
@@ -118,8 +120,10 @@ func (l *lexicon) code(dst, plain []byte, scratch *[]byte) []byte {
 	*scratch = slices.Grow((*scratch)[:0], len(plain))[:len(plain)]
 	start := len(dst)
 	dst = slices.Grow(dst, codedHeader+len(plain)+len(plain)/16)[:start+codedHeader]
+	pages.WillRead(l.long[:longCodes])
 	dst, left := split(&l.long, dst, *scratch, plain)
 	middle := len(dst)
+	pages.WillRead(l.short[:])
 	dst, rest := split(&l.short, dst, left, left)
 	header := append(dst[start:start], 0, codedBlock)
 	for _, n := range [...]int{len(plain), middle - start - codedHeader, len(left), len(dst) - middle} {
@@ -167,6 +171,8 @@ func (l *lexicon) expand(buffer, payload []byte) ([]byte, error) {
 		size, first, left, second, body := number(0), number(1), number(2), number(3), payload[codedHeader:]
 		if size <= blockSize && left <= size && first+second <= len(body) {
 			plain := slices.Grow(buffer[:0], size)[:size]
+			pages.WillRead(l.short[:])
+			pages.WillRead(l.long[:longCodes])
 			if end := plain[size-left:]; join(&l.short, end, body[first:first+second], body[first+second:]) && join(&l.long, plain, body[:first], end) {
 				return plain, nil
 			}
