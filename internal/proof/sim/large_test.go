@@ -172,3 +172,21 @@ func TestAnIdleReplicaFindsThatItsSnapshotHasRottedAndWritesAnother(t *testing.T
 		}
 	})
 }
+
+// Connecting can take longer than hearing from everyone then does.
+func TestAWipedVoterCopiesTheNewestSnapshotThoughItHearsAnOlderFirst(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, []string{"pay 3", "snapshot r1", "trickle r1 for 4s", "wait 4s", "snapshot r2"}, func(s *story) {
+		older, newer, wiped := s.machines[1], s.machines[2], s.machines[3]
+		s.do("part r3")
+		s.do("wipe r3")
+		s.do("wait 1s")
+		s.cut[1], s.cut[3] = 0, 1<<2
+		s.do("wait 300ms")
+		s.do("heal")
+		s.runUntil(time.Minute, func() bool { return wiped.disk.meta.Index != 0 })
+		if got := wiped.disk.meta.Index; got != newer.disk.meta.Index || got <= older.disk.meta.Index {
+			t.Errorf("it copied the snapshot of batch %d, where r1 has %d and r2 has %d", got, older.disk.meta.Index, newer.disk.meta.Index)
+		}
+	})
+}
