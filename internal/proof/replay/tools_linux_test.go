@@ -30,7 +30,7 @@ func BenchmarkTools(b *testing.B) {
 		t.run("restore", "", "restore first.backup --dir prod --replica a1@A=127.0.0.1:25100:25101")()
 		t.remove("first.backup")
 		stop := t.run("restart", "msg=serving", "serve --dir prod/a1")
-		t.run("rehearse", "", "upgrade v3.wasm --dry-run")()
+		t.run("rehearse", "", "upgrade v3.wasm --dry-run --keep-old")()
 		t.run("backup", "", "backup second.backup")()
 		t.remove("second.backup")
 		t.run("export", "", "export accounts.jsonl.zst --snapshot-rate 4GB")()
