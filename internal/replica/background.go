@@ -21,10 +21,10 @@ func (r *voting) background(now time.Duration) (wait time.Duration) {
 	if left := r.plan.Steps - min(r.waker.Rate(now), wakes.Rate); wanted > left {
 		sweep *= left / wanted
 	}
-	if r.sweeping() {
-		wait = r.sweeper.Step(r.intake.Admit, now, sweep, r.plan.Gap)
+	if wait = r.wake(now, wakes, r.plan.Gap); r.sweeping() {
+		wait = loop.Sooner(wait, r.sweeper.Step(r.intake.Admit, now, sweep, r.queue.OrderedAt(), r.plan.Gap))
 	}
-	return loop.Sooner(wait, r.wake(now, wakes, r.plan.Gap))
+	return wait
 }
 
 // mayWake waits until a new leader has executed the wakes that the last one ordered.

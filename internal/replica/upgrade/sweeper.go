@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"math"
 	"time"
 
 	"example.com/rulebook/internal/machine"
@@ -23,22 +24,25 @@ type Sweeper struct {
 	steps     int // unanswered
 }
 
-// Step orders one if it is due, at a rate in records a second. It returns how soon it wants to run again, or 0.
+// Step orders those that are due, at a rate in records a second. It takes the time of the last batch, and must
+// come just before the leader looks whether the next is due. It returns how soon it wants to run again, or 0.
 //
 // There is one to each batch, so that all wait alike and none waits long. Only a very slow sweep skips batches, and a very fast one has several to each.
-func (s *Sweeper) Step(admit func([]byte, order.Done), now time.Duration, rate float64, batchGap time.Duration) (wait time.Duration) {
+// They come last in their batch. Anywhere else they would cut its calls into two blocks, which the workers would share out less well.
+func (s *Sweeper) Step(admit func([]byte, order.Done), now time.Duration, rate float64, lastBatch, batchGap time.Duration) (wait time.Duration) {
 	if rate == 0 || s.steps >= mostSteps {
 		return 0
 	}
-	timeFor := func(records int64) time.Duration {
-		return time.Duration(float64(records) / rate * float64(time.Second))
+	gap := max(time.Duration(leastStep/rate*float64(time.Second)), batchGap)
+	if due := max(s.steppedAt+gap, lastBatch+batchGap); now < due {
+		return due - now
 	}
-	gap := max(timeFor(leastStep), min(batchGap, timeFor(mostStep)))
-	if now < s.steppedAt+gap {
-		return s.steppedAt + gap - now
+	steps := math.Ceil(rate * gap.Seconds() / mostStep)
+	step := command.Command{Body: command.Sweep{Records: uint32(rate * min(now-s.steppedAt, mostOwed*gap).Seconds() / steps)}}
+	s.steppedAt = now
+	for range min(int(steps), mostSteps-s.steps) {
+		s.steps++
+		admit(step.Append(nil), func(machine.Receipt, error) { s.steps-- })
 	}
-	step := command.Command{Body: command.Sweep{Records: uint32(rate * min(now-s.steppedAt, mostOwed*gap).Seconds())}}
-	s.steppedAt, s.steps = now, s.steps+1
-	admit(step.Append(nil), func(machine.Receipt, error) { s.steps-- })
 	return gap
 }
