@@ -59,6 +59,7 @@ type settler struct {
 	// These are for the sweep.
 	swept   entry.Entry
 	encoded []byte
+	pieces  uint // that it has converted ahead
 
 	// These add up from begin on.
 	log         entry.Log

@@ -157,3 +157,19 @@ func TestAJobEndsWithoutAWorkerThatHasRisen(t *testing.T) {
 		t.Error("it was told that its job goes on")
 	}
 }
+
+func TestOnlyTheWorkersThatAreWantedDoBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(5, nil)
+		defer c.Close()
+		for wanted, want := range [][5]bool{{4: true}, {4: true}, {3: true, 4: true}} {
+			var looked [5]bool
+			c.SetBackground(func(worker int) bool { looked[worker] = true; return false })
+			c.WakeBackground(wanted)
+			c.Spread(c.Size(), 10, func(int) {}) // which wakes them all
+			if synctest.Wait(); looked != want {
+				t.Errorf("with %d wanted, these looked for work: %v", wanted, looked)
+			}
+		}
+	})
+}

@@ -33,11 +33,13 @@ func (s *Sweep) Lend(after []byte, partitions int) {
 	}
 }
 
-// Waiting returns the number of partitions that wait for Prepare.
-func (s *Sweep) Waiting() int {
+// Wanted returns how many of some workers should Prepare: all once half of the lead waits for them, and none for a few partitions.
+// So as few as can keep up do all of it, in long spells. Each waking costs a tenth of a partition, and finds the caches cold.
+func (s *Sweep) Wanted(workers int) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.lent)
+	waiting := len(s.lent)
+	return min(2*workers*waiting/max(len(s.rewrites), 1), (waiting+1)/2, workers)
 }
 
 // offer has a rewrite wait for Prepare, unless it is wanted back.

@@ -74,6 +74,20 @@ func TestASweepsLeadGrowsGradually(t *testing.T) {
 	}
 }
 
+func TestMoreWorkersAreWantedAsTheLeadIsUsedUp(t *testing.T) {
+	table := New(seed, 7)
+	defer table.Close()
+	s := table.BeginSweep(1, 2)
+	s.Lend(nil, 128)
+	want := map[int]int{128: 8, 64: 8, 32: 4, 8: 1, 7: 0, 0: 0}
+	for waiting := 128; waiting >= 0; waiting-- {
+		if n, ok := want[waiting]; ok && s.Wanted(8) != n {
+			t.Errorf("%d of 8 workers are wanted for %d of 128 partitions", s.Wanted(8), waiting)
+		}
+		s.Prepare(growBy(1), math.MaxInt64, never)
+	}
+}
+
 // BenchmarkStep times what a sweep leaves to the table's goroutine, when another has prepared everything.
 // For each record that is swept, a call converts or changes one. Use -benchtime=1x.
 func BenchmarkStep(b *testing.B) {
