@@ -1,6 +1,8 @@
 package govern
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -41,6 +43,54 @@ func TestACostlySweepLeavesNoLongQueue(t *testing.T) {
 		for slow, limit := range map[int]time.Duration{7: 20 * time.Millisecond, 1: 2 * ahead} {
 			if wait, rate := sweepAgainst(records, slow, capacity); wait > limit || rate < 0.9*capacity {
 				t.Errorf("%d voters convert %.0f of %d records a second: the sweep does %.0f, and their batches wait %v", slow, capacity, records, rate, wait)
+			}
+		}
+	}
+}
+
+// sweepAmid returns the mean rate of the second half of a sweep of 40 s, where each report's longest wait depends on its voter and the rate.
+func sweepAmid(peak func(voter int, rate float64) time.Duration) (rate float64) {
+	const part, reportTicks = 2000, 5
+	c := newScenario().Cluster
+	var plan Plan
+	for i := range 3 * part {
+		if i == part {
+			c.Records = 30e6
+		}
+		for v := range c.Voters {
+			if (i+v)%reportTicks == 0 {
+				c.Voters[v].Peak = peak(v, plan.Sweep)
+			}
+		}
+		if plan = Decide(plan, c); i >= 2*part {
+			rate += plan.Sweep / part
+		}
+	}
+	return rate
+}
+
+func TestASweepGivesWayOnlyToWaitsThatItAdds(t *testing.T) {
+	const usual, ms = 1_133_333, float64(time.Millisecond)
+	for seed := range uint64(2) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		for host, noise := range map[string]func() float64{
+			"quiet":     func() float64 { return 3 * math.Exp(0.1*random.NormFloat64()) },
+			"noisy":     func() float64 { return 5 * math.Exp(0.7*random.NormFloat64()) },
+			"throttled": func() float64 { return 3 + float64(random.IntN(2))*(6+4*random.Float64()) },
+		} {
+			for name, c := range map[string]struct {
+				felt        int // voters
+				least, most float64
+			}{"nobody": {0, 0.7 * usual, usual + 1}, "one voter": {1, usual / 6, usual / 2}, "all": {7, 0, usual / 4}} {
+				rate := sweepAmid(func(voter int, rate float64) time.Duration {
+					if voter < c.felt {
+						return time.Duration((noise() + 30*rate/usual) * ms)
+					}
+					return time.Duration(noise() * ms)
+				})
+				if rate < c.least || rate > c.most {
+					t.Errorf("seed %d: on %s hosts, a sweep that %s can feel does %.0f records a second", seed, host, name, rate)
+				}
 			}
 		}
 	}
