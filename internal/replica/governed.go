@@ -108,7 +108,9 @@ func (r *voting) govern() {
 		}
 	}
 	if r.sweepIsDue() { // so that a new leader goes on at the same pace
-		c.Records = uint64(r.applier.Head().Usage.Records)
+		head := r.applier.Head()
+		g := head.Catalog.Migration
+		c.Records, c.Swept, c.Sweeping = uint64(head.Usage.Records), 1-float64(g.Left)/float64(max(g.Total, 1)), time.Duration(head.Time-g.StartedAt)
 	}
 	c.Compiling = r.compiler.Busy()
 	c.StepsWait = r.waker.Behind() || r.sweepSteps() > r.plan.Steps/2
