@@ -2,8 +2,7 @@ package govern
 
 import (
 	"cmp"
-
-	"example.com/rulebook/api/voters"
+	"slices"
 )
 
 const (
@@ -18,7 +17,7 @@ const (
 // leeways follow the longest waits, since callers feel a shortage of cores long before the mean wait shows it.
 type leeways struct {
 	most leeway
-	each [voters.Most + 1]leeway
+	each []leeway // by voter
 }
 
 // A leeway compares some longest waits with what they were before a sweep.
@@ -32,8 +31,10 @@ func (l *leeways) follow(c *Cluster) float64 {
 	patient := patientRecords / c.Gap.Seconds()
 	l.most.follow(c, c.usual((*Voter).peak), allowance, patient)
 	rate := l.most.rate
+	l.each = slices.Clone(l.each) // which the last plan shares
 	for i := range c.Voters {
 		if v := &c.Voters[i]; v.Serving && !c.starved(v) {
+			l.each = append(l.each, make([]leeway, max(v.Number+1-len(l.each), 0))...)
 			own := &l.each[v.Number]
 			own.follow(c, v.peak(), loneAllowance, max(loneShare*c.usualSweep(), patient))
 			rate = min(rate, own.rate)
