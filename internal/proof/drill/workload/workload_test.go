@@ -75,6 +75,14 @@ func TestOnlyFaultsWithinAReplicaNeedTheFaultBuild(t *testing.T) {
 	}
 }
 
+func TestAStopNeedsTheFaultBuildUnlessTheLoadIsOver(t *testing.T) {
+	for at, want := range map[Seconds]bool{59: true, 60: false} {
+		if f := (File{Duration: 60, Events: []Event{{Fault: Stop, At: at}}}); f.NeedsFaultBuild() != want {
+			t.Errorf("at %v s: want %v", at, want)
+		}
+	}
+}
+
 func TestBadIsTheVariantOfTheActiveVersion(t *testing.T) {
 	u := parse(t).Upgrades()
 	if len(u) != 2 || u[0].Label != "v3" || !u[0].Rewrites || u[1].Label != "v3-bad" || u[1].Rewrites {
