@@ -10,7 +10,7 @@ const (
 	// Beyond that it slows down, as far as patientRecords in each gap. Waits of up to unfelt gaps cost no allowance.
 	allowance, patientRecords, unfelt = 0.25, 220, 0.75
 	// One voter answers more than a hundredth of the calls, so its waits alone can set their p99. But its host may be
-	// the cause. So it has a larger allowance, and slows a sweep only to loneShare of the usual pace.
+	// the cause. So it has a larger allowance, and slows a sweep only to loneShare of the usual pace, and a small one not at all.
 	loneAllowance, loneShare = 1, 1.0 / 3
 )
 
@@ -28,15 +28,14 @@ type leeway struct {
 
 // follow takes a tick's reports, and returns the records a second that callers leave for a sweep.
 func (l *leeways) follow(c *Cluster) float64 {
-	patient := patientRecords / c.Gap.Seconds()
-	l.most.follow(c, c.usual((*Voter).peak), allowance, patient)
+	l.most.follow(c, c.usual((*Voter).peak), allowance, patientRecords/c.Gap.Seconds())
 	rate := l.most.rate
 	l.each = slices.Clone(l.each) // which the last plan shares
 	for i := range c.Voters {
 		if v := &c.Voters[i]; v.Serving && !c.starved(v) {
 			l.each = append(l.each, make([]leeway, max(v.Number+1-len(l.each), 0))...)
 			own := &l.each[v.Number]
-			own.follow(c, v.peak(), loneAllowance, max(loneShare*c.usualSweep(), patient))
+			own.follow(c, v.peak(), loneAllowance, max(loneShare*c.usualSweep(), c.smallSweep()))
 			rate = min(rate, own.rate)
 		}
 	}
