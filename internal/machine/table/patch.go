@@ -39,10 +39,14 @@ func parsePatch(b []byte) patch {
 	return patch{pages.Addr(le.Uint64(b)), pages.Slot(le.Uint64(b[8:])), ParseSum(b[16:]), le.Uint32(b[32:]), le.Uint32(b[36:])}
 }
 
-// patch changes a slot of a partition that views read, with its sum and its live bytes.
-func (t *Table) patch(w *workspace, p *partition, pos int, slot pages.Slot, sum Sum, live uint32) {
+// patch gives a record a new cell in a partition that views read, and sets the partition's sum and live bytes.
+func (t *Table) patch(w *workspace, p *partition, pos int, b body, sum Sum, live uint32) {
+	used := p.used
+	slot := movedTo(p.Slots[pos], w.add(t.pool, p, b))
 	w.cell = patch{pages.Addr(p.chain.Label), p.Slots[pos], p.sum, t.epoch, uint32(pos)}.append(w.cell[:0])
-	atomic.StoreInt64(&p.chain.Label, int64(w.extend(t.pool, p, w.cell)))
+	at := w.extend(t.pool, p, w.cell)
+	t.double(uint64(p.used-used), p.chainEpoch, p)
+	atomic.StoreInt64(&p.chain.Label, int64(at))
 	atomic.StoreUint64((*uint64)(&p.Slots[pos]), uint64(slot))
 	atomic.StoreUint64(&p.sum.Hi, sum.Hi)
 	atomic.StoreUint64(&p.sum.Lo, sum.Lo)
@@ -70,6 +74,7 @@ func (v *View) unpatch(page *partition, slots *pages.Slots) Sum {
 	const mostPatches = 1 << 24 // more than a chain holds, so only a circle comes to it
 	sum := Sum{atomic.LoadUint64(&page.sum.Hi), atomic.LoadUint64(&page.sum.Lo)}
 	at := pages.Addr(atomic.LoadInt64(&page.chain.Label))
+	v.doubled[page.stripe()].Load() // shows the same order to the race detector, which sees no atomic outside the heap
 	var room [patchBytes]byte
 	for n := 0; n < mostPatches && v.pool.Has(at, patchBytes); n++ {
 		c := parsePatch(v.pool.Copy(room[:0], at, patchBytes))

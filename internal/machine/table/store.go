@@ -44,9 +44,7 @@ func (t *Table) store(w *writer, hash uint32, b body, exists bool, gain Sum) boo
 		t.note(w, hash, old, next)
 	}
 	if t.reader(p.epoch, p) != nil {
-		before := p.chain.Pages.Bytes()
-		t.patch(&w.workspace, p, pos, slotOf(hash, w.add(t.pool, p, b)), sum, live)
-		if t.double(p.chain.Pages.Bytes()-before, p.chainEpoch, p); p.oversized() || t.wasteful(p) {
+		if t.patch(&w.workspace, p, pos, b, sum, live); p.oversized() || t.wasteful(p) {
 			t.tidy(w, t.writableBy(&w.workspace, hash))
 		}
 		return true
