@@ -98,23 +98,31 @@ func TestASweepGivesWayOnlyToWaitsThatItAdds(t *testing.T) {
 }
 
 // Calls convert the records that they touch, so the sweep need only make up the rest.
-func TestAnOverloadedSweepEndsInTimeAndDoesNoMoreThanThatTakes(t *testing.T) {
-	const records, tick = 100e6, 10 * time.Millisecond
-	for calls, most := range map[float64]float64{0: 420_000, 500_000: 50_000} { // records a second, in the first minute
+func TestASweepThatGivesWayEndsInTimeAndDoesNoMoreThanThatTakes(t *testing.T) {
+	const tick, start = 10 * time.Millisecond, 10 * time.Second
+	for _, w := range []struct {
+		records, calls, most float64 // the last two are records a second, at the start
+		wait, within         time.Duration
+	}{
+		{100e6, 0, 420_000, time.Second, longestSweep + time.Second},
+		{100e6, 500_000, 100_000, time.Second, longestSweep + time.Second},
+		{5e6, 0, 110_000, 5 * time.Millisecond, 47 * time.Second},
+		{5e6, 80_000, 60_000, 5 * time.Millisecond, 47 * time.Second},
+	} {
 		c := newScenario().Cluster
-		c.Size, c.Voters, c.Records = 1, c.Voters[:1], records
-		c.Voters[0].Wait = time.Second
+		c.Size, c.Voters, c.Records = 1, c.Voters[:1], uint64(w.records)
+		c.Voters[0].Wait = w.wait
 		var plan Plan
 		var early float64
 		for ; c.Swept < 1; c.Sweeping += tick {
 			plan = Decide(plan, c)
-			c.Swept += (plan.Sweep + calls*(1-c.Swept)) * tick.Seconds() / records
-			if c.Sweeping < time.Minute {
-				early += plan.Sweep * tick.Minutes()
+			c.Swept += (plan.Sweep + w.calls*(1-c.Swept)) * tick.Seconds() / w.records
+			if c.Sweeping < start {
+				early += plan.Sweep * tick.Seconds() / start.Seconds()
 			}
 		}
-		if c.Sweeping > longestSweep+time.Second || early > most {
-			t.Errorf("beside %.0f calls a second it took %v, and began at %.0f records a second", calls, c.Sweeping, early)
+		if c.Sweeping > w.within || early > w.most {
+			t.Errorf("%+v: it took %v, and began at %.0f records a second", w, c.Sweeping, early)
 		}
 	}
 }

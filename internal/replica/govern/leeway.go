@@ -7,7 +7,8 @@ import (
 
 const (
 	// allowance is the gaps that a sweep may add to most voters' longest waits. Callers' p99 grows by some six times as much.
-	// Beyond that it slows down, as far as patientRecords in each gap. Waits of up to unfelt gaps cost no allowance.
+	// Beyond that it slows down, as far as patientRecords in each gap, with those that calls convert.
+	// Waits of up to unfelt gaps cost no allowance.
 	allowance, patientRecords, unfelt = 0.25, 220, 0.75
 	// One voter answers more than a hundredth of the calls, so its waits alone can set their p99. But its host may be
 	// the cause. So it has a larger allowance, and slows a sweep only to loneShare of the usual pace, and a small one not at all.
@@ -28,7 +29,7 @@ type leeway struct {
 
 // follow takes a tick's reports, and returns the records a second that callers leave for a sweep.
 func (l *leeways) follow(c *Cluster) float64 {
-	l.most.follow(c, c.usual((*Voter).peak), allowance, patientRecords/c.Gap.Seconds())
+	l.most.follow(c, c.usual((*Voter).peak), allowance, c.keepingUp(patientRecords/c.Gap.Seconds()))
 	rate := l.most.rate
 	l.each = slices.Clone(l.each) // which the last plan shares
 	for i := range c.Voters {
