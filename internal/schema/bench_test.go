@@ -2,6 +2,7 @@ package schema
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -98,5 +99,65 @@ func BenchmarkGoRoundTrip(b *testing.B) {
 	for b.Loop() {
 		wire, _ = typ.Marshal(wire[:0], &v)
 		typ.Unmarshal(wire, &v)
+	}
+}
+
+// subscriber is stored in about 350 bytes, with text, short lists and empty ones.
+type subscriber struct {
+	Balance int64
+	Bundles []struct {
+		Offer          uint8
+		Units, Expires int64
+	}
+	Holds                                         []hold
+	Name, Email, Address, IMSI, ICCID, IMEI, Card string
+	Document                                      []byte
+	Opened                                        int64
+	Pooled                                        bool
+	Credited, Spent, Voice, SMS, Data, ToppedUp   int64
+	Received, Refunded, Sent, Overrun             int64
+	Sessions                                      []hold
+	Dated                                         uint32
+	Events, Past                                  []hold
+}
+
+type hold struct {
+	ID                                        uint64
+	Service                                   uint8
+	Bundled, Held, Expires, Bought, Rate, Own int64
+	Session, Ended, Shared                    bool
+	Group, Number, EndedBy                    uint32
+	Spare                                     int64
+}
+
+func BenchmarkUnpackAndPack(b *testing.B) {
+	typ, random := descriptionOf[subscriber](b).Record, rand.New(rand.NewPCG(1, 2))
+	n := func(bits int) int64 { return random.Int64N(1 << (bits - random.IntN(8))) }
+	text := func() string { return "A line of some twenty letters"[random.IntN(16):] }
+	records := make([][]byte, 1024)
+	for i := range records {
+		s := subscriber{Balance: n(30), Name: text(), Email: text(), Address: text(), IMSI: text(), ICCID: text(), IMEI: text(), Card: text(),
+			Document: make([]byte, 32), Opened: n(31), Credited: n(32), Spent: n(32), Voice: n(16), SMS: n(10), Data: n(32), ToppedUp: n(31)}
+		s.Bundles = slices.Grow(s.Bundles, 5)[:1+random.IntN(4)]
+		for i := range s.Bundles {
+			s.Bundles[i].Units, s.Bundles[i].Expires = n(24), n(31)
+		}
+		for range random.IntN(4) {
+			s.Holds = append(s.Holds, hold{ID: uint64(n(24)), Bundled: n(12), Held: n(20), Expires: n(31), Bought: n(12), Rate: n(24)})
+		}
+		wire, _ := typ.Marshal(nil, &s)
+		records[i], _ = typ.Stored(wire)
+	}
+	g := newGuest(8 << 10)
+	var out []byte
+	for i := 0; b.Loop(); i++ {
+		g.Next, g.Fuel = arenaStart, 1_000_000
+		at, err := g.Unpack(typ, records[i%len(records)])
+		if err == nil {
+			out, err = g.Pack(out[:0], typ, uint64(at))
+		}
+		if err != nil || len(out) != len(records[i%len(records)]) {
+			b.Fatal(err)
+		}
 	}
 }
