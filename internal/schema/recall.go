@@ -53,8 +53,8 @@ func (s *shape) fieldBits() []byte {
 	}
 	value := make([]byte, s.size)
 	for _, p := range s.pairs {
-		put64(value, uint32(p.first), 1<<64-1)
-		put64(value, uint32(p.second), 1<<64-1)
+		put64(value, p.first, 1<<64-1)
+		put64(value, p.second, 1<<64-1)
 	}
 	for _, f := range s.small {
 		value[f.offset] = f.mask
@@ -73,7 +73,7 @@ func (g *Guest) recalls(s *shape, count int) bool {
 func (u *unpacker) recallValues(s *shape, at, count int) error {
 	memory, r := u.Memory[at:][:count*s.size], &u.recollection
 	if bytes.Count(memory, []byte{0}) < len(memory) { // The guest has scribbled here, and would find that again in the padding.
-		return u.values(s, at, count)
+		return u.values(s, at, count, nil)
 	}
 	r.clock++
 	oldest := &r.memos[0]
@@ -90,10 +90,9 @@ func (u *unpacker) recallValues(s *shape, at, count int) error {
 	}
 
 	begins, next := u.front, r.begin(s, uint32(at), count)
-	if err := u.values(s, at, count); err != nil {
+	if err := u.values(s, at, count, next.starts); err != nil {
 		return err
 	}
-	next.findStarts(u.Memory, begins)
 	r.keep(oldest, memory, u.Memory, uint32(begins), uint32(u.front))
 	return nil
 }
@@ -103,24 +102,6 @@ func (r *recollection) begin(s *shape, at uint32, count int) *memo {
 	r.next.shape, r.next.at, r.next.used = s, at, r.clock
 	r.next.starts = slices.Grow(r.next.starts[:0], count+1)[:count+1]
 	return &r.next
-}
-
-// findStarts fills those in, from a packed list that begins somewhere in a buffer and has been unpacked without an error.
-func (m *memo) findStarts(buffer []byte, begins int) {
-	s, starts := m.shape, m.starts[:len(m.starts)-1]
-	front := begins + len(starts)*s.fixed
-	for i := range starts {
-		starts[i].numbers = uint32(front)
-		for _, lengths := range buffer[begins+i*s.fixed:][:len(s.pairs)] {
-			front += int(lengths&15 + lengths>>4)
-		}
-	}
-	for i := range starts {
-		starts[i].others = uint32(front)
-		for left := len(s.words); left > 0; front++ {
-			left -= int(^buffer[front] >> 7)
-		}
-	}
 }
 
 // keep finishes the next memo, whose packed form lies in a part of some buffer, and puts it in the place of another.
@@ -175,41 +156,41 @@ func alike(a, b []byte, size int) (n int) {
 }
 
 // recallValues is values, for a list that may have a memo. The list then takes that memo's place.
-func (p *packer) recallValues(s *shape, at, count int) error {
+func (p *packer) recallValues(s *shape, at uint32, count int) error {
 	memory, r := p.Memory[at:][:count*s.size], &p.recollection
-	m := r.origin(s, uint32(at))
+	m := r.origin(s, at)
 	if m == nil {
 		return p.values(s, at, count)
 	}
 	if r.matches = m.match(r.matches[:0], memory); len(r.matches) > count/2 {
 		return p.values(s, at, count)
 	}
-	begins, next := p.open(s, count), r.begin(s, uint32(at), count)
+	begins, next := p.open(s, count), r.begin(s, at, count)
 	for _, c := range r.matches {
-		fixed := begins + c.first*s.fixed
-		if next.starts[c.first].numbers = uint32(p.front); c.old == isNew {
-			p.front = fixed + s.packNumbers(memory[c.first*s.size:], p.out[fixed:], p.front-fixed, 1)
+		fixed := begins + uint32(c.first*s.fixed)
+		if next.starts[c.first].numbers = p.front; c.old == isNew {
+			p.numbers(s, at+uint32(c.first*s.size), fixed, 1)
 			continue
 		}
 		was, now := m.starts[c.old:][:c.count+1], next.starts[c.first:][:c.count]
-		for i, moved := 0, uint32(p.front)-was[0].numbers; i < len(now); i++ {
+		for i, moved := 0, p.front-was[0].numbers; i < len(now); i++ {
 			now[i].numbers = was[i].numbers + moved
 		}
 		copy(p.out[fixed:], m.packed[c.old*s.fixed:][:c.count*s.fixed])
-		p.front += copy(p.out[p.front:], m.packed[was[0].numbers-m.base:was[c.count].numbers-m.base])
+		p.front += uint32(copy(p.out[p.front:], m.packed[was[0].numbers-m.base:was[c.count].numbers-m.base]))
 	}
 	for _, c := range r.matches {
-		if next.starts[c.first].others = uint32(p.front); c.old == isNew {
-			p.front = s.packWords(memory[c.first*s.size:], p.out, p.front, 1)
+		if next.starts[c.first].others = p.front; c.old == isNew {
+			p.front = packWords(s, p.Memory, p.out, at+uint32(c.first*s.size), p.front, 1)
 			continue
 		}
 		was, now := m.starts[c.old:][:c.count+1], next.starts[c.first:][:c.count]
-		for i, moved := 0, uint32(p.front)-was[0].others; i < len(now); i++ {
+		for i, moved := 0, p.front-was[0].others; i < len(now); i++ {
 			now[i].others = was[i].others + moved
 		}
-		p.front += copy(p.out[p.front:], m.packed[was[0].others-m.base:was[c.count].others-m.base])
+		p.front += uint32(copy(p.out[p.front:], m.packed[was[0].others-m.base:was[c.count].others-m.base]))
 	}
-	r.keep(m, memory, p.out, uint32(begins), uint32(p.front))
+	r.keep(m, memory, p.out, begins, p.front)
 	m.clean(r.matches)
 	return nil
 }
