@@ -82,17 +82,6 @@ func (p *packer) values(s *shape, at uint32, count int) error {
 	return nil
 }
 
-func (p *packer) others(others []other, at uint32) error {
-	for i := 0; i < len(others); i++ {
-		if i += p.simpleOthers(others[i:], at); i < len(others) {
-			if err := p.other(&others[i], at); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // numbers writes the first two parts of count values at an address. Their first part begins at fixed.
 func (p *packer) numbers(s *shape, at, fixed uint32, count int) {
 	memory, out, front := whole(p.Memory), whole(p.out), p.front
@@ -181,44 +170,41 @@ func (p *packer) text(offsets []uint32, at uint32) error {
 // follows reports whether the run begins where some text ends.
 func (r run) follows(from, size uint64) bool { return size <= r.from && from == r.from-size }
 
-// simpleOthers packs fields of the value at an address, for as long as they are numbers of 4 bytes or empty slices.
-func (p *packer) simpleOthers(others []other, at uint32) (done int) {
-	memory, out, front := whole(p.Memory), p.out, p.front
-	for ; done < len(others); done++ {
-		var u uint64
-		if o := &others[done]; o.width == 4 {
-			u = o.toWire(int64(int32(le.Uint32(bytesAt(memory, at+o.offset, 4)))))
-		} else if o.kind != Slice || get64(memory, at+o.offset+8) != 0 {
-			break
+// others packs the remaining fields of the value at an address.
+func (p *packer) others(others []other, value uint32) (err error) {
+	for i := range others {
+		o := &others[i]
+		switch at := value + o.offset; o.kind {
+		case Slice:
+			count := get64(p.Memory, at+8)
+			if p.front = putVarint(p.out, p.front, count); count > 0 {
+				err = p.elements(o, get64(p.Memory, at), count)
+			}
+		case Array:
+			err = p.values(o.elem, at, o.length)
+		case Bytes:
+			p.lists += aligned(get64(p.Memory, at+8))
+			err = p.text([]uint32{0}, at)
+		default:
+			p.front = putVarint(p.out, p.front, o.load(p.Memory[at:]))
 		}
-		front = putVarint(out, front, u)
-	}
-	p.front = front
-	return done
-}
-
-// other packs a field of the value at an address, where simpleOthers stopped.
-func (p *packer) other(o *other, at uint32) error {
-	switch at += o.offset; o.kind {
-	case Array:
-		return p.values(o.elem, at, o.length)
-	case Slice:
-		first, count := get64(p.Memory, at), get64(p.Memory, at+8)
-		p.front = putVarint(p.out, p.front, count)
-		p.lists += aligned(count * uint64(o.elemSize))
-		if err := p.admit(o.elem, first, count); err != nil {
+		if err != nil {
 			return err
 		}
-		if p.recalls(o.elem, int(count)) {
-			return p.recallValues(o.elem, uint32(first), int(count))
-		}
-		return p.values(o.elem, uint32(first), int(count))
-	case Bytes:
-		p.lists += aligned(get64(p.Memory, at+8))
-		return p.text([]uint32{0}, at)
 	}
-	p.front = putVarint(p.out, p.front, o.load(p.Memory[at:]))
 	return nil
+}
+
+// elements packs those of a slice, at an address that the guest chose.
+func (p *packer) elements(o *other, at, count uint64) error {
+	p.lists += aligned(count * uint64(o.elemSize))
+	if err := p.admit(o.elem, at, count); err != nil {
+		return err
+	}
+	if p.recalls(o.elem, int(count)) {
+		return p.recallValues(o.elem, uint32(at), int(count))
+	}
+	return p.values(o.elem, uint32(at), int(count))
 }
 
 func get64(b []byte, at uint32) uint64 { return le.Uint64(bytesAt(b, at, 8)) }
