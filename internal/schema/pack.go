@@ -8,9 +8,6 @@ import (
 // Pack appends the stored form of the record at an address that the guest chose. It may use
 // dst's spare capacity as scratch. The fuel bounds the length of the result, even if the guest's slices overlap.
 func (g *Guest) Pack(dst []byte, t *Type, at uint64) ([]byte, error) {
-	if packed, ok := g.packCompiled(dst, t.shape, at); ok {
-		return packed, nil
-	}
 	p := packer{Guest: g, out: dst[:cap(dst)], front: uint32(len(dst)), needed: len(dst) + reach}
 	g.runs = g.runs[:0]
 	start, fuel := len(dst), g.Fuel
