@@ -65,8 +65,8 @@ func (m *Machine) remember(by outcomes.Party, e *execution) {
 // watchUnproven may come to a verdict. The call that is one too many is the last under its version, just as an activating command is.
 func (m *Machine) watchUnproven(o *order, e *execution) error {
 	v, p, roster := m.catalog.Active(), m.counts.Probation, m.counts.Roster
-	before := *p
-	if countSteps(e.log) > 0 {
+	writes := p.Writes
+	if len(e.log) > 0 && countSteps(e.log) > 0 {
 		m.noteWrites(outcomes.Steps, e)
 	}
 	if !e.ran() {
@@ -74,7 +74,8 @@ func (m *Machine) watchUnproven(o *order, e *execution) error {
 	}
 	by := m.partyOf(e)
 	if v.Probation.Verdict == protocol.ProbationRunning && p.Hears(by, v.Probation.Terms) {
-		method, tally := p.Methods[e.position], m.tally
+		before, method, tally := *p, p.Methods[e.position], m.tally
+		before.Writes = writes
 		if err := m.hear(by, o, e); err != nil {
 			*p, p.Methods[e.position], m.tally, m.counts.Roster = before, method, tally, roster
 			return err
@@ -92,6 +93,9 @@ func (m *Machine) watchUnproven(o *order, e *execution) error {
 }
 
 func (m *Machine) noteWrites(by outcomes.Party, e *execution) {
+	if len(m.counts.Probation.Writes) == outcomes.MostWrites {
+		return // before it reads the keys, which another core has
+	}
 	for i := range e.accesses {
 		if a := &e.accesses[i]; a.Wrote() {
 			m.counts.Probation.NoteWrite(table.Hash(a.Key(), m.seed).Lo, by)

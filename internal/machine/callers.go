@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -8,6 +9,8 @@ import (
 	"example.com/rulebook/internal/machine/codec"
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/machine/table"
 )
@@ -24,28 +27,48 @@ func (m *Machine) HasReceipts(stem string) bool {
 	return m.receipts.Share(id)+m.receipts.ShortShare(id) > 0
 }
 
+// A sender is what follows from the name on a command, under some catalog.
+type sender struct {
+	name, stem []byte
+	catalog    *lifecycle.Catalog
+	owner      [kept.OwnerBytes]byte
+	caller     outcomes.Caller
+}
+
+// senderOf returns a sender that is valid until it is next called. Commands come in parcels, so the name is often the last one.
+func (w *worker) senderOf(name []byte) *sender {
+	s := &w.sender
+	if s.catalog != w.catalog || !bytes.Equal(s.name, name) {
+		s.name, s.catalog = append(s.name[:0], name...), w.catalog
+		s.stem = w.catalog.StemOf(s.name)
+		s.owner, s.caller = ownerOf(s.stem, w.seed), w.callerOf(name)
+	}
+	return s
+}
+
 // identify gives a draft that has an id its private id and its fingerprint, as if the stem of its sender's name had sent it.
 func (w *worker) identify(d *draft) {
-	stem := w.catalog.StemOf(d.By)
-	if len(stem) < len(d.By) {
+	s := w.senderOf(d.By)
+	if stem := s.stem; len(stem) < len(d.By) {
 		asSent := codec.Decoder{Rest: d.Request}
 		asSent.Bytes()
 		d.Request = slices.Concat(binary.AppendUvarint(nil, uint64(len(stem))), stem, asSent.All())
 	}
-	d.lookup.ID, d.fingerprint = w.privateID(d.ID, stem), w.fingerprint(d.Kind, d.Request)
+	d.lookup.ID, d.fingerprint = w.privateID(d.ID, s.stem, s.owner), w.fingerprint(d.Kind, d.Request)
 }
 
 // privateIDOf is for inspection, between commands.
 func (m *Machine) privateIDOf(c *command.Command) command.ID {
-	return m.workers[0].privateID(c.ID, m.catalog.StemOf([]byte(c.By)))
+	stem := m.catalog.StemOf([]byte(c.By))
+	return m.workers[0].privateID(c.ID, stem, ownerOf(stem, m.seed))
 }
 
 // privateID returns the id under which a sender's receipt is kept. Two senders that choose the
 // same id get different ones, so neither can read the other's receipt, or take its id first.
 // All of one sender's begin alike, which is how the set of receipts tells their owner.
-func (w *worker) privateID(id command.ID, stem []byte) command.ID {
+func (w *worker) privateID(id command.ID, stem []byte, owner [kept.OwnerBytes]byte) command.ID {
 	w.buf = append(append(w.buf[:0], id[:]...), stem...)
-	private, owner := bytesOf(table.Hash(w.buf, w.seed)), ownerOf(stem, w.seed)
+	private := bytesOf(table.Hash(w.buf, w.seed))
 	copy(private[:], owner[:])
 	return private
 }
@@ -59,6 +82,9 @@ func ownerOf(name []byte, seed uint64) [kept.OwnerBytes]byte {
 // This comes before looking for a resend, so even a replica that has yet to hear of a revocation gives no receipt away.
 // If an observer is at fault, the sender may be innocent, and can try another way.
 func (d *draft) refuseSender(s *settings.Settings) bool {
+	if len(s.Revoked) == 0 && len(d.Stamps) == 0 {
+		return false
+	}
 	if r, revoked := s.Revoked[string(d.By)]; revoked {
 		d.receipt.refuse(protocol.Revoked, "the credentials of %s were revoked at index %d; ask an operator for new ones", r.Name, r.Index)
 		return true

@@ -104,14 +104,18 @@ func (b *block) cutRuns(from, to, first int, listener Listener) {
 
 // prepareRun is a part of the commit.
 func (m *Machine) prepareRun(r *Run) {
-	m.trace.willNote(m.block.after+1+uint64(r.position), r.Len())
+	first, chains := m.block.after+1+uint64(r.position), m.block.chains[r.position:][:r.Len()]
 	if m.block.shared() {
-		pages.WillRead(m.block.chains[r.position:][:r.Len()])
+		pages.WillRead(chains)
 		r.prefetch()
 	}
-	for i := range r.drafts {
-		d := r.draft(i)
-		m.trace.note(d.index, m.block.chains[r.position+i], d.writes())
+	for i := 0; i < len(chains); {
+		slots := m.trace.slots(first+uint64(i), len(chains)-i)
+		pages.WillWrite(slots)
+		for n := range slots {
+			m.trace.note(&slots[n], first+uint64(i), chains[i], r.draft(i).writes())
+			i++
+		}
 	}
 	if r.listener != nil {
 		r.listener.Prepare(r)

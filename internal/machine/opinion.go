@@ -34,7 +34,7 @@ func (w *worker) runUnder(r *runner, version uint32, o *order, entries store) (O
 	}
 	w.recorder.Begin(w.table.Pending())
 	w.tx.reset(w, entries, o, new(execution))
-	position, ok := r.methods[string(o.Method)]
+	position, ok := r.method(o.Method)
 	if !ok {
 		return Refused, nil
 	}

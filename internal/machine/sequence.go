@@ -27,9 +27,9 @@ func ParsePosition(reply []byte) (Position, error) {
 	return Position{}, errors.New("the position of a sequence is malformed")
 }
 
-// carryOutInSequence runs a call only if it is the next of its sequence. So each runs at most
+// isNextInSequence lets a call run only if it is the next of its sequence, and otherwise answers it. So each runs at most
 // once, and in order, however often and however late it is sent. A ping asks for the position.
-func (w *worker) carryOutInSequence(d *draft, s standpoint) error {
+func (w *worker) isNextInSequence(d *draft, s standpoint) bool {
 	q, recalled := s.progress(d)
 	r := &d.receipt
 	switch d.class = kept.Long; {
@@ -52,17 +52,24 @@ func (w *worker) carryOutInSequence(d *draft, s standpoint) error {
 	case q.Ran == 0 && !s.admits(d):
 		w.refuseToBegin(d)
 	default:
-		if err := w.carryOut(d, s); err != nil || r.Outcome == Refused && r.Reason != protocol.Skipped {
-			return err
-		}
-		q.Ran++
-		q.Declined += uint64(codec.Flag(r.Outcome == Declined))
-		q.Failed += uint64(codec.Flag(r.Outcome == Failed))
-		q.Skipped += uint64(codec.Flag(r.Outcome == Refused))
-		q.Until = kept.SequenceUntil(d.time)
-		r.KeptUntil, d.sequence, d.advances = q.Until, q, true
+		d.sequence = q
+		return true
 	}
-	return nil
+	return false
+}
+
+// advanceSequence counts a call that was the next of its sequence, unless it may be sent again.
+func (d *draft) advanceSequence() {
+	r, q := &d.receipt, &d.sequence
+	if r.Outcome == Refused && r.Reason != protocol.Skipped {
+		return
+	}
+	q.Ran++
+	q.Declined += uint64(codec.Flag(r.Outcome == Declined))
+	q.Failed += uint64(codec.Flag(r.Outcome == Failed))
+	q.Skipped += uint64(codec.Flag(r.Outcome == Refused))
+	q.Until = kept.SequenceUntil(d.time)
+	r.KeptUntil, d.advances = q.Until, true
 }
 
 // claim has a ping's id stand for its number, if that is above 1, unless the id stands for another. It reports false if it has refused the ping.

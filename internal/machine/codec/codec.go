@@ -64,7 +64,14 @@ func (d *Decoder) Count() int {
 	return int(n)
 }
 
-func (d *Decoder) Bytes() []byte { return d.Take(d.Count()) }
+func (d *Decoder) Bytes() []byte {
+	if b := d.Rest; len(b) > 1 && b[0] > 0 && b[0] < 0x80 && int(b[0]) < len(b) { // as nearly all are
+		end := 1 + int(b[0])
+		d.Rest = b[end:]
+		return b[1:end:end]
+	}
+	return d.Take(d.Count())
+}
 
 func (d *Decoder) Byte() byte {
 	if b := d.Take(1); b != nil {

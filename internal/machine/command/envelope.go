@@ -62,6 +62,27 @@ func (e *Envelope) Parse(stamped []byte) error {
 	return nil
 }
 
+// Glance returns what Parse would find of a call or a wake, in a fraction of the time. For any other bytes it returns anything.
+func Glance(stamped []byte) (kind Kind, method, args []byte) {
+	b := WithoutStamps(stamped)
+	if len(b) == 0 {
+		return KindCall, nil, nil
+	}
+	d, kind := codec.Decoder{Rest: b[1:]}, Kind(b[0]&kindBits)
+	if b[0]&hasID != 0 {
+		if d.Take(len(ID{}) + deadlineBytes); b[0]&hasLife != 0 && d.Uint64() == 0 {
+			d.Uint64()
+		}
+	}
+	if b[0]&hasBy != 0 {
+		d.Bytes()
+	}
+	if kind == KindCall {
+		method = d.Bytes()
+	}
+	return kind, method, d.Rest
+}
+
 func decodeDeadline(d *codec.Decoder) int64 {
 	b := d.Take(deadlineBytes)
 	if b == nil {

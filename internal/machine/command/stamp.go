@@ -40,7 +40,7 @@ func Stamps(encoded []byte) iter.Seq[[]byte] {
 
 // WithoutStamps returns a command as the replica that took it from its caller sent it.
 func WithoutStamps(encoded []byte) []byte {
-	for found := true; found; {
+	for found := len(encoded) > 0 && encoded[0] == stampMark; found; {
 		_, encoded, found = cutStamp(encoded)
 	}
 	return encoded

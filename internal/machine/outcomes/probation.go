@@ -195,10 +195,15 @@ func find(spare int64, evidence func(Party) int64) Finding {
 
 // Progress returns how many calls count towards the window at a logged time, by rule 5.
 func (p *Probation) Progress(now int64) uint32 {
-	all, withoutAnyOne := weigh(func(q Party) int64 { return int64(p.Parties[q].Calls) })
+	var all, most uint32 // as weigh has them, which is too slow for every call
+	for i := range p.Parties {
+		if all += p.Parties[i].Calls; Party(i) != Trusted {
+			most = max(most, p.Parties[i].Calls)
+		}
+	}
 	alone := p.Known&(p.Known-1) == 0 && p.Accustomed
 	if alone || now-p.Began >= othersAwaited {
-		return uint32(all)
+		return all
 	}
-	return uint32(withoutAnyOne)
+	return all - most
 }

@@ -1,5 +1,10 @@
 package pages
 
+import (
+	"math/bits"
+	"unsafe"
+)
+
 // Addr is the place of one byte. It is never zero, and since Size is a multiple
 // of 16, appending only multiples of 8 or 16 bytes yields multiples of the same.
 type Addr uint64
@@ -67,10 +72,12 @@ func (p *Pool) Peek(a Addr) []byte {
 
 // PeekIfThere is Peek at an address that may be damaged. It returns nil if that is in no page.
 func (p *Pool) PeekIfThere(a Addr) []byte {
-	if id, offset := a.split(); p.exists(id) && offset < Size {
-		return p.data(id)[offset:]
+	id, offset := a.split()
+	k := uint(bits.Len32(uint32(id)) - 1)
+	if k >= maxChunks || offset >= Size || p.chunks[k] == nil {
+		return nil
 	}
-	return nil
+	return (*[Size]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(p.chunks[k])), uintptr(id^1<<k)*uintptr(pageBytes)))[offset:]
 }
 
 // Has reports whether n bytes can be read at an address, which may be damaged.

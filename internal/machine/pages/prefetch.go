@@ -27,6 +27,9 @@ func (p *Prefetcher) Add(b []byte) {
 	}
 }
 
+// AddFirst adds the first cache line of b, which is not empty.
+func (p *Prefetcher) AddFirst(b []byte) { p.add(&b[0]) }
+
 // BytesOf returns the memory of a value, to be added.
 func BytesOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
 

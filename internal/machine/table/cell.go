@@ -152,6 +152,18 @@ func (h *head) appendBody(dst []byte, pool *pages.Pool, at pages.Addr) []byte {
 	return append(dst, make([]byte, rest)...)
 }
 
+// appendPieces is appendBody, with a shorter way for a sound cell and tail that each lie within a page.
+func appendPieces(dst []byte, pool *pages.Pool, cell []byte, at pages.Addr) []byte {
+	h := (*head)(cell)
+	inCell, inTail := piecesOf(pool, cell)
+	content := h.header().size() - bodyHeader
+	if len(inTail) == 0 || len(inCell) != h.room() || content > len(inCell)-unit+len(inTail) || h.header().valueLen() > MaxValue {
+		return h.appendBody(dst, pool, at)
+	}
+	first := min(content, len(inCell)-unit)
+	return append(append(append(dst, h.header()...), inCell[unit:][:first]...), inTail[:content-first]...)
+}
+
 // hasKey reports whether a slot's record has a key.
 func hasKey(pool *pages.Pool, s pages.Slot, key []byte, scratch *[]byte) bool {
 	cell := cellAt(pool, s)

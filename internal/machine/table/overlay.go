@@ -4,6 +4,8 @@ import "bytes"
 
 // An Overlay is some writes laid over the table, which they do not change. Its zero value is empty.
 type Overlay struct {
+	Under *Overlay // if set, a Recorder reads through that next
+
 	writes []write // the latest to each key
 	index  []int32 // of writes, from 1, by linear probing; unused while the writes are few
 }

@@ -159,6 +159,7 @@ type lane struct {
 	hearers *hearers
 	reels   [][]byte
 	now     int64
+	busy    time.Duration // in the phase so far
 }
 
 // phase prints what some work cost for each of the things that it counts.
@@ -168,10 +169,11 @@ func (r *lane) phase(name string, work func() int) {
 		defer pprof.StopCPUProfile()
 	}
 	began, cpu := time.Now(), cpuTime()
+	r.busy = 0
 	n := float64(work())
 	took, used := time.Since(began).Seconds(), (cpuTime() - cpu).Seconds()
-	fmt.Printf("%-8s %5.0f k/s %5.2f cpu-µs %5.2f cores %5.1f s %5.2f GiB  chain %.8x digest %.16v\n",
-		name, n/took/1e3, used*1e6/n, used/took, took, anonymousGiB(r.b), r.machine.Chain(), r.machine.Digest())
+	fmt.Printf("%-8s %5.0f k/s %5.2f cpu-µs %5.2f lane-µs %5.2f cores %5.1f s %5.2f GiB  chain %.8x digest %.16v\n",
+		name, n/took/1e3, used*1e6/n, r.busy.Seconds()*1e6/n, used/took, took, anonymousGiB(r.b), r.machine.Chain(), r.machine.Digest())
 }
 
 // apply takes one turn, and settles as if a release took five batches.
@@ -180,7 +182,9 @@ func (r *lane) apply(job ...machine.Batch) {
 		r.machine.Settle(r.hearers.ends[n-1])
 		r.hearers.ends = slices.Delete(r.hearers.ends, 0, n)
 	}
+	began := time.Now()
 	check(r.b, r.machine.ApplyAll(job))
+	r.busy += time.Since(began)
 	r.hearers.window.Publish(r.machine.Index())
 	if refused := r.hearers.refusal(); refused != nil {
 		r.b.Fatalf("%+v", *refused)
