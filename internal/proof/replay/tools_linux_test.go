@@ -18,6 +18,7 @@ import (
 )
 
 // BenchmarkTools runs the real commands on one voter with no traffic, and prints each one's wall time, processor time and memory.
+// The voter's line comes late, since its processor time covers all that it served.
 // For each account it needs 800 bytes of memory, and 450 on the disk of the temporary folder. It listens on ports 25100 to 25103.
 //
 //	go test ./internal/proof/replay -run '^$' -bench Tools -benchtime 1x -timeout 2h -accounts 100000000
@@ -27,10 +28,11 @@ func BenchmarkTools(b *testing.B) {
 		check(b, cache.Program(t.path("rulebook"), "../../..", "./cmd/rulebook"))
 		check(b, os.WriteFile(t.path("v3.wasm"), module(b, "v3"), 0o600))
 		t.writeFirstBackup()
+		check(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0)) // or each command would inherit this process's peak of memory
 		t.run("restore", "", "restore first.backup --dir prod --replica a1@A=127.0.0.1:25100:25101")()
 		t.remove("first.backup")
 		stop := t.run("restart", "msg=serving", "serve --dir prod/a1")
-		t.run("rehearse", "", "upgrade v3.wasm --dry-run --keep-old")()
+		t.run("rehearse", "", "upgrade v3.wasm --dry-run --discard "+changedByV3)()
 		t.run("backup", "", "backup second.backup")()
 		t.remove("second.backup")
 		t.run("export", "", "export accounts.jsonl.zst --snapshot-rate 4GB")()
@@ -44,6 +46,8 @@ func BenchmarkTools(b *testing.B) {
 	}
 	b.ReportMetric(0, "ns/op")
 }
+
+const changedByV3 = "bundles[].offer,bundles[].expires,bundles[].units,bundles,reservations,balance,credited,spent,received,sent,overrun"
 
 type tools struct {
 	b   *testing.B
