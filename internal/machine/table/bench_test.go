@@ -128,3 +128,23 @@ func BenchmarkTinyTable(b *testing.B) {
 		table.Close()
 	}
 }
+
+// BenchmarkFirstWritesUnderAView overwrites one record in 250, as two seconds of calls do to 30 million accounts. Use -benchtime=1x.
+func BenchmarkFirstWritesUnderAView(b *testing.B) {
+	n := *benchRecords
+	l := &load{table: New(seed, 0)}
+	defer l.table.Close()
+	for i := range n {
+		l.update(i)
+	}
+	view, before := l.table.View(nil), l.table.Memory()
+	defer view.Close()
+	for b.Loop() {
+		for range n / 250 {
+			l.update(rand.IntN(n))
+		}
+	}
+	writes := float64(b.N * (n / 250))
+	b.ReportMetric(float64(b.Elapsed())/writes, "ns/op")
+	b.ReportMetric(float64(l.table.Memory()-before)/writes, "fresh-B/op")
+}
