@@ -194,7 +194,7 @@ func join[W word](words *[codes]W, dst, coded, left []byte) bool {
 		if len(coded) < end || len(left) < taken {
 			return false
 		}
-		joinQuickly(words, (*[group]W)(recast[W](dst)), recast[uint16](coded[8:end]), recast[W](left[:taken]), known)
+		joinGroup(words, (*[group]W)(recast[W](dst)), recast[uint16](coded[8:end]), recast[W](left[:taken]), known)
 		coded, left = coded[end:], left[taken:]
 	}
 	copy(dst, left)
