@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/node/storage"
-	"example.com/rulebook/internal/proof/cache"
 	"example.com/rulebook/internal/proof/drill/workload"
 )
 
@@ -25,7 +24,7 @@ import (
 func BenchmarkTools(b *testing.B) {
 	for b.Loop() {
 		t := tools{b, b.TempDir()}
-		check(b, cache.Program(t.path("rulebook"), "../../..", "./cmd/rulebook"))
+		check(b, exec.Command("go", "build", "-o", t.path("rulebook"), "../../../cmd/rulebook").Run())
 		check(b, os.WriteFile(t.path("v3.wasm"), module(b, "v3"), 0o600))
 		t.writeFirstBackup()
 		check(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0)) // or each command would inherit this process's peak of memory
