@@ -9,6 +9,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/internal/proof/story"
@@ -30,8 +31,8 @@ func TestCopiesThatWait(t *testing.T) {
 		},
 		// text ACCOUNT SESSION sends an event on it, and waits for nothing.
 		"text": func(ts *testscript.TestScript, _ bool, args []string) {
-			one := credit.Service{Label: credit.RatingGroup(uint32(credit.Events) + 1), Asks: true, Requested: credit.Amount(1, credit.Events)}
-			peer.Send((&credit.Request{Session: args[1], Kind: credit.Event, Subscriber: args[0], Context: credit.SMS, Services: []credit.Service{one}}).Message(node))
+			one := credit.Service{Label: credit.RatingGroup(uint32(charging.Events) + 1), Asks: true, Requested: charging.Amount(1, charging.Events)}
+			peer.Send((&credit.Request{Session: args[1], Kind: charging.Event, Subscriber: args[0], Context: credit.SMS, Services: []credit.Service{one}}).Message(node))
 			go func() {
 				peer.Run(func(m *diameter.Message) { heard <- fmt.Sprint("result ", credit.ReadAnswer(m).Result) })
 				heard <- "closed"

@@ -13,6 +13,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 )
@@ -93,7 +94,7 @@ func (t *tap) session(subscriber string) (seconds int64, transcript string) {
 			continue
 		}
 		for _, service := range x.request.Services {
-			seconds += service.Used.Of(credit.Seconds)
+			seconds += service.Used.Of(charging.Seconds)
 		}
 		told = append(told, fmt.Sprint(x.request.Kind, " ", outcome(x.answer)))
 	}
@@ -108,7 +109,7 @@ func outcome(a *credit.Answer) string {
 		return fmt.Sprint(a.Result)
 	case a.Grants[0].Final:
 		return "final"
-	case a.Grants[0].Units.Of(credit.Seconds) > 0:
+	case a.Grants[0].Units.Of(charging.Seconds) > 0:
 		return "granted"
 	}
 	return fmt.Sprint(a.Grants[0].Result)

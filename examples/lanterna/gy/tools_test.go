@@ -17,6 +17,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/internal/proof/story"
@@ -62,47 +63,47 @@ func greeting(from diameter.Node, application uint64) *diameter.Message {
 	return m
 }
 
-func ccr(subscriber, session string, kind credit.Kind, number uint32, services ...credit.Service) *diameter.Message {
+func ccr(subscriber, session string, kind charging.Kind, number uint32, services ...credit.Service) *diameter.Message {
 	r := credit.Request{Session: session, Kind: kind, Number: number, Subscriber: subscriber, Context: credit.PacketData, Services: services}
 	r.Made = uint32(time.Now().Unix())
 	return r.Message(pgw)
 }
 
-func asking(label credit.Label, n int64, unit credit.Unit) credit.Service {
-	return credit.Service{Label: label, Asks: true, Requested: credit.Amount(n, unit)}
+func asking(label credit.Label, n int64, unit charging.Unit) credit.Service {
+	return credit.Service{Label: label, Asks: true, Requested: charging.Amount(n, unit)}
 }
 
 // requests provoke every kind of answer that a working gateway gives.
 func requests() []*diameter.Message {
 	const rich, poor = "447700900001", "447700900002"
-	data, endless := asking(credit.RatingGroup(1), 1e6, credit.Octets), asking(credit.RatingGroup(2), 1e9, credit.Seconds)
+	data, endless := asking(credit.RatingGroup(1), 1e6, charging.Octets), asking(credit.RatingGroup(2), 1e9, charging.Seconds)
 	var sixteen []credit.Service
 	for group := range uint32(16) {
-		sixteen = append(sixteen, asking(credit.RatingGroup(100+group), 1e6, credit.Octets))
+		sixteen = append(sixteen, asking(credit.RatingGroup(100+group), 1e6, charging.Octets))
 	}
 	without := func(code uint32) *diameter.Message {
-		m := ccr(rich, "incomplete", credit.Initial, 0)
+		m := ccr(rich, "incomplete", charging.Initial, 0)
 		m.AVP = bytes.Replace(m.AVP, m.AVP.Find(diameter.Attribute{Code: code}), nil, 1)
 		return m
 	}
-	short := ccr(rich, "short", credit.Initial, 0)
+	short := ccr(rich, "short", charging.Initial, 0)
 	short.Add(diameter.AuthApplicationID.Text("?"))
 	return []*diameter.Message{
-		ccr(rich, "text", credit.Event, 0, asking(credit.Label{Bare: true}, 1, credit.Events)),
-		ccr(rich, "bare", credit.Initial, 0, asking(credit.Label{Bare: true}, 30, credit.Seconds)),
-		ccr(rich, "s", credit.Initial, 0, data),
-		ccr(rich, "s", credit.Update, 1, data, endless, asking(credit.RatingGroup(3), 1, credit.Events)),
-		ccr(rich, "s", credit.Termination, 2),
-		ccr(rich, "s", credit.Termination, 2, data),
-		ccr(rich, "s", credit.Update, 3, data),
-		ccr(rich, "wide", credit.Initial, 0, sixteen...),
-		ccr(rich, "wider", credit.Initial, 0, sixteen...),
-		ccr(rich, "one too many", credit.Initial, 0, data),
-		ccr(poor, "poor", credit.Initial, 0, data),
-		ccr("447700900003", "unknown", credit.Initial, 0, data),
-		ccr(rich, "nothing", credit.Event, 0),
-		ccr(rich, "seconds", credit.Initial, 0, asking(credit.RatingGroup(1), 30, credit.Seconds)),
-		ccr(rich, "wide", credit.Update, 1, asking(credit.RatingGroup(1), 30, credit.Seconds)),
+		ccr(rich, "text", charging.Event, 0, asking(credit.Label{Bare: true}, 1, charging.Events)),
+		ccr(rich, "bare", charging.Initial, 0, asking(credit.Label{Bare: true}, 30, charging.Seconds)),
+		ccr(rich, "s", charging.Initial, 0, data),
+		ccr(rich, "s", charging.Update, 1, data, endless, asking(credit.RatingGroup(3), 1, charging.Events)),
+		ccr(rich, "s", charging.Termination, 2),
+		ccr(rich, "s", charging.Termination, 2, data),
+		ccr(rich, "s", charging.Update, 3, data),
+		ccr(rich, "wide", charging.Initial, 0, sixteen...),
+		ccr(rich, "wider", charging.Initial, 0, sixteen...),
+		ccr(rich, "one too many", charging.Initial, 0, data),
+		ccr(poor, "poor", charging.Initial, 0, data),
+		ccr("447700900003", "unknown", charging.Initial, 0, data),
+		ccr(rich, "nothing", charging.Event, 0),
+		ccr(rich, "seconds", charging.Initial, 0, asking(credit.RatingGroup(1), 30, charging.Seconds)),
+		ccr(rich, "wide", charging.Update, 1, asking(credit.RatingGroup(1), 30, charging.Seconds)),
 		without(avp.EventTimestamp),
 		ccr(rich, "fifth", 5, 0),
 		without(avp.SessionID), without(avp.CCRequestType), without(avp.CCRequestNumber), without(avp.SubscriptionID),
@@ -151,7 +152,7 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 		case "requests":
 			converse(append([]*diameter.Message{hello}, requests()...)...)
 		case "request":
-			converse(hello, ccr("447700900001", "late", credit.Initial, 0))
+			converse(hello, ccr("447700900001", "late", charging.Initial, 0))
 		case "silence":
 			converse(hello, nil)
 		}

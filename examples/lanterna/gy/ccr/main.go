@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/fiorix/go-diameter/v4/diam"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/internal/decimal"
@@ -51,14 +52,14 @@ func (d *date) UnmarshalText(text []byte) error {
 }
 
 var (
-	kinds    = map[string]credit.Kind{"initial": credit.Initial, "update": credit.Update, "termination": credit.Termination, "event": credit.Event}
+	kinds    = map[string]charging.Kind{"initial": charging.Initial, "update": charging.Update, "termination": charging.Termination, "event": charging.Event}
 	services = map[string]struct {
 		context, units string
-		unit           credit.Unit
+		unit           charging.Unit
 	}{
-		"data":  {credit.PacketData, "octets", credit.Octets},
-		"voice": {credit.IMS, "seconds", credit.Seconds},
-		"sms":   {credit.SMS, "messages", credit.Events},
+		"data":  {credit.PacketData, "octets", charging.Octets},
+		"voice": {credit.IMS, "seconds", charging.Seconds},
+		"sms":   {credit.SMS, "messages", charging.Events},
 	}
 )
 
@@ -111,9 +112,9 @@ func (o *options) sameDate() string {
 
 func (o *options) request() *credit.Request {
 	service := services[o.Service]
-	entry := credit.Service{Label: credit.RatingGroup(uint32(service.unit) + 1), Asks: o.Want > 0, Requested: credit.Amount(o.Want, service.unit)}
+	entry := credit.Service{Label: credit.RatingGroup(uint32(service.unit) + 1), Asks: o.Want > 0, Requested: charging.Amount(o.Want, service.unit)}
 	if o.Used > 0 {
-		entry.Used = credit.Amount(o.Used, service.unit)
+		entry.Used = charging.Amount(o.Used, service.unit)
 	}
 	r := &credit.Request{
 		Session: o.Session, Kind: kinds[o.Type], Number: o.Number, Subscriber: o.Subscriber, Context: service.context,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fiorix/go-diameter/v4/diam"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 )
 
@@ -14,7 +15,7 @@ type Answer struct {
 	Result  uint32
 	Reason  string // for people, in Error-Message
 	Grants  []Grant
-	Receipt *Receipt
+	Receipt *charging.Receipt
 
 	failed diameter.AVP // what was wrong with the request
 }
@@ -23,20 +24,11 @@ type Answer struct {
 type Grant struct {
 	Label
 	Result   uint32
-	Units    Units
+	Units    charging.Units
 	ValidFor time.Duration
 	Final    bool // the service must end once these units are used
 	// Threshold has the client ask for more when so many units are left, and go on using those until it is answered.
-	Threshold Units
-}
-
-// A Receipt says where a request stands in the ledger. Its money is in millionths.
-type Receipt struct {
-	Index            uint64
-	Version          uint32
-	Time             time.Time
-	Outcome          string
-	Charged, Balance int64
+	Threshold charging.Units
 }
 
 // Blame makes an entry of the request the answer's Failed-AVP, unless it has one. RFC 6733, section 7.5, asks only for the first.
@@ -53,7 +45,7 @@ func (a *Answer) Message(from diameter.Node, request *diameter.Message) *diamete
 			m.Add(echoed.Number(asked.Number(echoed)))
 		}
 	}
-	if a.Result == diam.Success && Kind(asked.Number(requestType)) == Initial {
+	if a.Result == diam.Success && charging.Kind(asked.Number(requestType)) == charging.Initial {
 		// Without these, a client ends its sessions when their gateway dies.
 		m.Add(sessionFailover.Number(failoverSupported), failureHandling.Number(retryAndTerminate))
 	}
@@ -78,8 +70,8 @@ func (a *Answer) Message(from diameter.Node, request *diameter.Message) *diamete
 func (g *Grant) addTo(m *diameter.Message) {
 	const terminate = 0
 	entry := make(diameter.AVPs, 0, 128)
-	if g.Units != (Units{}) {
-		entry = append(entry, g.Units.as(grantedUnits)...)
+	if g.Units != (charging.Units{}) {
+		entry = append(entry, unitsAs(grantedUnits, g.Units)...)
 	}
 	entry = append(entry, g.names...)
 	if g.ValidFor > 0 {
@@ -92,7 +84,7 @@ func (g *Grant) addTo(m *diameter.Message) {
 		entry = append(entry, finalUnit.Group(finalUnitAction.Number(terminate))...)
 	}
 	for unit, threshold := range thresholds {
-		if left := g.Threshold.Of(Unit(unit)); left > 0 {
+		if left := g.Threshold.Of(charging.Unit(unit)); left > 0 {
 			entry = append(entry, threshold.Number(uint64(min(left, math.MaxUint32)))...)
 		}
 	}
@@ -110,7 +102,7 @@ func ReadAnswer(m *diameter.Message) Answer {
 		a.Grants = append(a.Grants, readGrant(avps, Label{Bare: true}))
 	}
 	if r := avps.Group(receipt); len(r) > 0 {
-		a.Receipt = &Receipt{
+		a.Receipt = &charging.Receipt{
 			Index: r.Number(receiptIndex), Version: uint32(r.Number(receiptVersion)), Time: time.Unix(0, int64(r.Number(receiptTime))),
 			Outcome: r.Text(receiptOutcome), Charged: int64(r.Number(receiptCharged)), Balance: int64(r.Number(receiptBalance)),
 		}
@@ -125,7 +117,7 @@ func readGrant(entry diameter.AVPs, label Label) Grant {
 	}
 	for unit, threshold := range thresholds {
 		if entry.Has(threshold) {
-			g.Threshold.add(entry.Number(threshold), Unit(unit))
+			g.Threshold.Add(entry.Number(threshold), charging.Unit(unit))
 		}
 	}
 	return g

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 )
 
@@ -52,9 +53,9 @@ var (
 	inputOctets  = diameter.Define(0, avp.CCInputOctets, diameter.Uint64)
 	outputOctets = diameter.Define(0, avp.CCOutputOctets, diameter.Uint64)
 	counters     = [...]diameter.Attribute{
-		Octets:  diameter.Define(0, avp.CCTotalOctets, diameter.Uint64),
-		Events:  diameter.Define(0, avp.CCServiceSpecificUnits, diameter.Uint64),
-		Seconds: diameter.Define(0, avp.CCTime, diameter.Uint32),
+		charging.Octets:  diameter.Define(0, avp.CCTotalOctets, diameter.Uint64),
+		charging.Events:  diameter.Define(0, avp.CCServiceSpecificUnits, diameter.Uint64),
+		charging.Seconds: diameter.Define(0, avp.CCTime, diameter.Uint32),
 	}
 
 	money       = diameter.Define(0, avp.CCMoney, diameter.Grouped)
@@ -66,9 +67,9 @@ var (
 
 	// These are 3GPP's. They go without the M flag, so that a client which knows only the RFC ignores them.
 	thresholds = [...]diameter.Attribute{
-		Octets:  diameter.DefineOptional(diameter.Vendor3GPP, avp.VolumeQuotaThreshold, diameter.Uint32),
-		Events:  diameter.DefineOptional(diameter.Vendor3GPP, avp.UnitQuotaThreshold, diameter.Uint32),
-		Seconds: diameter.DefineOptional(diameter.Vendor3GPP, avp.TimeQuotaThreshold, diameter.Uint32),
+		charging.Octets:  diameter.DefineOptional(diameter.Vendor3GPP, avp.VolumeQuotaThreshold, diameter.Uint32),
+		charging.Events:  diameter.DefineOptional(diameter.Vendor3GPP, avp.UnitQuotaThreshold, diameter.Uint32),
+		charging.Seconds: diameter.DefineOptional(diameter.Vendor3GPP, avp.TimeQuotaThreshold, diameter.Uint32),
 	}
 
 	serviceInformation = diameter.Define(diameter.Vendor3GPP, avp.ServiceInformation, diameter.Grouped)

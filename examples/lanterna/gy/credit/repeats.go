@@ -3,6 +3,7 @@ package credit
 import (
 	"bytes"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 )
 
@@ -42,7 +43,7 @@ func differing(list diameter.AVPs, attributes ...diameter.Attribute) diameter.AV
 func secondCounter(entry diameter.AVPs) diameter.AVP {
 	for _, units := range [...]diameter.Attribute{usedUnits, requestedUnits} {
 		for group := range entry.All(units) {
-			if v := second(group.Members(), counters[Octets], counters[Events], counters[Seconds], inputOctets, outputOctets, money); v != nil {
+			if v := second(group.Members(), counters[charging.Octets], counters[charging.Events], counters[charging.Seconds], inputOctets, outputOctets, money); v != nil {
 				return v
 			}
 		}

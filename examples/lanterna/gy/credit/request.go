@@ -3,26 +3,9 @@ package credit
 import (
 	"github.com/fiorix/go-diameter/v4/diam"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 )
-
-// A Kind is a CC-Request-Type.
-type Kind uint32
-
-// The kinds.
-const (
-	Initial Kind = iota + 1
-	Update
-	Termination
-	Event
-)
-
-func (k Kind) String() string {
-	if k < Initial || k > Event {
-		return "invalid"
-	}
-	return [...]string{"initial", "update", "termination", "event"}[k-Initial]
-}
 
 // The endings of 3GPP's Service-Context-Ids, which are the numbers of its specifications.
 const (
@@ -38,7 +21,7 @@ const maxKept = 8 << 10
 // A Request is a Credit-Control-Request.
 type Request struct {
 	Session string
-	Kind    Kind
+	Kind    charging.Kind
 	Number  uint32
 	// Subscriber is a phone number in E.164 form without its +, or empty if no Subscription-Id holds one.
 	Subscriber string
@@ -57,10 +40,10 @@ type Request struct {
 // A Service is what a request says about one service.
 type Service struct {
 	Label
-	Used Units
+	Used charging.Units
 	// Asks is set if more is requested. Requested may then be empty, which leaves the amount to the server.
 	Asks      bool
-	Requested Units
+	Requested charging.Units
 }
 
 // ReadRequest reads a request. If it is malformed, the answer that refuses it is returned too.
@@ -69,7 +52,7 @@ func ReadRequest(m *diameter.Message) (Request, *Answer) {
 	avps := m.AVP
 	r := Request{
 		Session:      avps.Text(diameter.SessionID),
-		Kind:         Kind(avps.Number(requestType)),
+		Kind:         charging.Kind(avps.Number(requestType)),
 		Number:       uint32(avps.Number(requestNumber)),
 		Context:      avps.Text(serviceContext),
 		Network:      string(networkIn(avps).Data()),
@@ -83,9 +66,9 @@ func ReadRequest(m *diameter.Message) (Request, *Answer) {
 		r.Services = append(r.Services, readService(v.Members(), readLabel(v)))
 	}
 	bare := readService(avps, Label{Bare: true})
-	standsAlone := len(r.Services) == 0 && (avps.Has(usedUnits) || r.Kind == Event)
+	standsAlone := len(r.Services) == 0 && (avps.Has(usedUnits) || r.Kind == charging.Event)
 	if bare.Asks || !bare.Used.IsZero() || standsAlone {
-		bare.source = avps.Find(requestedUnits).Or(avps.Find(usedUnits)).Or(Amount(0, Events).as(requestedUnits)) // the last is an example of what is missing
+		bare.source = avps.Find(requestedUnits).Or(avps.Find(usedUnits)).Or(unitsAs(requestedUnits, charging.Amount(0, charging.Events))) // the last is an example of what is missing
 		r.Services = append(r.Services, bare)
 	}
 	if refusal := r.refusal(m, besideServices); refusal != nil {
@@ -101,9 +84,6 @@ func networkIn(avps diameter.AVPs) diameter.AVP {
 	}
 	return avps.Find(servingNetwork)
 }
-
-// IsCountryCode reports whether text has the form of a mobile country code, with which a Network begins.
-func IsCountryCode(text string) bool { return len(text) == 3 && allDigits(text) }
 
 // ntpEra is how many seconds before 1970 Diameter's clock began.
 const ntpEra = 2_208_988_800
@@ -134,16 +114,16 @@ func (r *Request) refusal(m *diameter.Message, besideServices int) *Answer {
 	case r.Session == "":
 		return missing("Session-Id", diameter.SessionID.Text("0"))
 	case !avps.Has(requestType):
-		return missing("CC-Request-Type", requestType.Number(uint64(Initial)))
+		return missing("CC-Request-Type", requestType.Number(uint64(charging.Initial)))
 	case !avps.Has(requestNumber):
 		return missing("CC-Request-Number", requestNumber.Number(0))
 	case !avps.Has(subscription) && !avps.Has(subscriptionExtension):
 		return missing("Subscription-Id", subscriber(sipURI, "sip:0"))
-	case r.Kind < Initial || r.Kind > Event:
+	case r.Kind < charging.Initial || r.Kind > charging.Event:
 		return &Answer{Result: diam.InvalidAVPValue, Reason: "there is no such CC-Request-Type", failed: avps.Find(requestType)}
-	case r.Kind == Event && avps.Number(requestedAction) != directDebiting:
+	case r.Kind == charging.Event && avps.Number(requestedAction) != directDebiting:
 		return &Answer{Result: diam.InvalidAVPValue, Reason: "an event may only ask for direct debiting", failed: avps.Find(requestedAction)}
-	case r.Network != "" && !IsCountryCode(r.Network[:min(3, len(r.Network))]):
+	case r.Network != "" && !charging.IsCountryCode(r.Network[:min(3, len(r.Network))]):
 		return &Answer{Result: diam.InvalidAVPValue, Reason: "the 3GPP-SGSN-MCC-MNC must begin with three digits", failed: networkIn(avps)}
 	}
 	for v := range avps.All(subSession) {
@@ -184,10 +164,10 @@ func (r *Request) Message(from diameter.Node) *diameter.Message {
 	for _, s := range r.Services {
 		var entry diameter.AVPs
 		if s.Asks {
-			entry = append(entry, s.Requested.as(requestedUnits)...)
+			entry = append(entry, unitsAs(requestedUnits, s.Requested)...)
 		}
-		if s.Used != (Units{}) {
-			entry = append(entry, s.Used.as(usedUnits)...)
+		if s.Used != (charging.Units{}) {
+			entry = append(entry, unitsAs(usedUnits, s.Used)...)
 		}
 		s.place(m, append(entry, s.names...))
 	}

@@ -1,12 +1,12 @@
 package gateway
 
 import (
-	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/internal/proof/cache"
 	"example.com/rulebook/internal/release"
 )
@@ -15,9 +15,8 @@ func refusesOtherTermsAfter(t *testing.T, rules string, outage time.Duration) {
 	s := newSiteOn(t, rules, release.Highest, 0)
 	must(t, s.gateway.CheckTerms(t.Context()))
 	s.advance(outage)
-	mistyped := s.gateway.config
-	mistyped.Terms.Home = []string{"010"}
-	if err := New(s.cluster, mistyped).CheckTerms(t.Context()); !errors.Is(err, errOtherTerms) {
+	mistyped := charging.Config{Terms: charging.Terms{Home: []string{"010"}}}
+	if err := charging.New(s.cluster, mistyped).CheckTerms(t.Context()); err == nil || !strings.Contains(err.Error(), "has another --home-mcc") {
 		t.Errorf("a gateway with other terms got %v", err)
 	}
 	must(t, s.gateway.CheckTerms(t.Context()))

@@ -6,6 +6,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/tariff"
 	"example.com/rulebook/internal/release"
@@ -24,7 +25,7 @@ func TestARequestThatRunsOutOfFuelIsStillChargedOnce(t *testing.T) {
 		grants = append(grants, tariff.ServiceUse{Group: group, Service: "data", Want: 1e6})
 	}
 	for i := range uint64(256) { // which fills the account with sessions, grants and events
-		opening := tariff.CreditRequest{Account: "1", Kind: "initial", Session: SessionNumber("wide") + i}
+		opening := tariff.CreditRequest{Account: "1", Kind: "initial", Session: charging.SessionNumber("wide") + i}
 		if i < 8 {
 			opening.Services = grants
 		}
@@ -33,7 +34,7 @@ func TestARequestThatRunsOutOfFuelIsStillChargedOnce(t *testing.T) {
 		call("usage", tariff.Report{Account: "1", ID: i % 64, Service: "data", Want: 1})
 	}
 
-	r := credit.Request{Session: "wide", Kind: credit.Update, Number: 1, Subscriber: "1", Context: credit.IMS}
+	r := credit.Request{Session: "wide", Kind: charging.Update, Number: 1, Subscriber: "1", Context: credit.IMS}
 	m := r.Message(smsc)
 	for i := range uint32(tariff.MaxServices) {
 		counters := group(avp.UsedServiceUnit, u32(avp.CCTime, 1), u64(avp.CCServiceSpecificUnits, 1), u64(avp.CCTotalOctets, 1000))
@@ -44,7 +45,7 @@ func TestARequestThatRunsOutOfFuelIsStillChargedOnce(t *testing.T) {
 	for range 2 {
 		s.peer.Send(m)
 		a := <-s.answers
-		if charged := call("account", tariff.Lookup{Account: "1"}).DataUsed - before; a.Result != diam.Success || a.Reason != tooManyServices || charged != tariff.MaxServices {
+		if charged := call("account", tariff.Lookup{Account: "1"}).DataUsed - before; a.Result != diam.Success || a.Reason != "too_many_services" || charged != tariff.MaxServices {
 			t.Errorf("it got %d %s, and was charged %d kB", a.Result, a.Reason, charged)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/tariff"
 	"example.com/rulebook/internal/release"
@@ -15,25 +16,25 @@ import (
 // textElsewhere charges what site.text does, as another gateway would.
 func (s *site) textElsewhere(session string, made, kept uint32) {
 	args := tariff.CreditRequest{
-		Account: payer, Kind: "event", Session: SessionNumber(session), Services: []tariff.ServiceUse{{Group: 1, Service: "sms", Want: 1}}, Made: made, Kept: kept,
+		Account: payer, Kind: "event", Session: charging.SessionNumber(session), Services: []tariff.ServiceUse{{Group: 1, Service: "sms", Want: 1}}, Made: made, Kept: kept,
 	}
-	_, err := s.cluster.Do(s.Context(), client.Command{Method: method, Args: args, ID: client.KeyID("gy/0/" + session), Lifetime: receiptLife})
+	_, err := s.cluster.Do(s.Context(), client.Command{Method: method, Args: args, ID: client.KeyID("gy/0/" + session), Lifetime: 5 * time.Minute})
 	must(s.T, err)
 }
 
 func TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps(t *testing.T) {
 	t.Parallel()
-	others := []time.Duration{5 * time.Minute, time.Hour, 100 * time.Minute, 25 * time.Hour}
+	others := []time.Duration{5 * time.Minute, time.Hour, 2 * time.Hour, 25 * time.Hour}
 	for _, own := range []time.Duration{5 * time.Minute, 7 * time.Minute} {
 		s := newSite(t, release.LowestServed, own)
 		made := s.Now()
 		for _, other := range others {
-			s.textElsewhere(other.String(), uint32(made.Unix()), uint32(eventLife(other)/time.Second))
-			if a := s.text(credit.Event, other.String(), made); a.Result != diam.Success {
+			s.textElsewhere(other.String(), uint32(made.Unix()), uint32(other/time.Second))
+			if a := s.text(charging.Event, other.String(), made); a.Result != diam.Success {
 				t.Errorf("after a gateway that keeps %v, the copy at one that keeps %v got %d %s", other, own, a.Result, a.Reason)
 			}
 		}
-		if a := s.text(credit.Event, "1h0m0s", made.Add(-time.Second)); a.Result != diam.UnableToComply || a.Reason != "id_reused" {
+		if a := s.text(charging.Event, "1h0m0s", made.Add(-time.Second)); a.Result != diam.UnableToComply || a.Reason != "id_reused" {
 			t.Errorf("another event under the same Session-Id got %d %s", a.Result, a.Reason)
 		}
 		if got := s.call("account", "").SMSUsed; got != int64(len(others)) {
@@ -44,28 +45,18 @@ func TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps(t *testing.T) {
 
 func TestOnlyACopyGets2001UnderAUsedNumber(t *testing.T) {
 	s := newSite(t, release.Highest, 0)
-	report := func(kind credit.Kind, number uint32, made time.Time) uint32 {
-		one := credit.Service{Label: credit.RatingGroup(1), Used: credit.Amount(1, credit.Events)}
+	report := func(kind charging.Kind, number uint32, made time.Time) uint32 {
+		one := credit.Service{Label: credit.RatingGroup(1), Used: charging.Amount(1, charging.Events)}
 		r := credit.Request{Session: "chat", Kind: kind, Number: number, Subscriber: payer, Context: credit.SMS, Services: []credit.Service{one}, Made: uint32(made.Unix())}
 		s.peer.Send(r.Message(smsc))
 		return (<-s.answers).Result
 	}
 	first := s.Now()
-	report(credit.Initial, 0, first)
-	report(credit.Update, 1, first)
+	report(charging.Initial, 0, first)
+	report(charging.Update, 1, first)
 	s.advance(10 * time.Minute)
-	report(credit.Update, 2, s.Now())
-	if other, copied := report(credit.Update, 0, s.Now()), report(credit.Update, 1, first); other != diam.UnableToComply || copied != diam.Success {
+	report(charging.Update, 2, s.Now())
+	if other, copied := report(charging.Update, 0, s.Now()), report(charging.Update, 1, first); other != diam.UnableToComply || copied != diam.Success {
 		t.Errorf("another request got %d, and a copy %d", other, copied)
-	}
-}
-
-func TestEventsAreKeptForAtLeastAsLongAsIsSet(t *testing.T) {
-	for setting, want := range map[time.Duration]time.Duration{
-		5 * time.Minute: 5 * time.Minute, 5*time.Minute + time.Second: 15 * time.Minute, 3 * time.Hour: 4 * time.Hour, 25 * time.Hour: 25 * time.Hour,
-	} {
-		if got := eventLife(setting); got != want {
-			t.Errorf("%v became %v", setting, got)
-		}
 	}
 }

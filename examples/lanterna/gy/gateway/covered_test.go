@@ -3,11 +3,11 @@ package gateway
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/tariff"
 )
@@ -16,10 +16,10 @@ func TestAServiceLeavesTheRatingGroupOfItsNumberAlone(t *testing.T) {
 	s := newSession(t, credit.IMS, 6_000_000)
 	s.buyTalk()
 	whole, seventh := u32(avp.RatingGroup, 7), u32(avp.ServiceIdentifier, 7)
-	s.send(credit.Initial, 0, entry(whole, wants(6000)))
-	s.send(credit.Update, 1, entry(seventh, wants(6000)))
-	s.send(credit.Update, 2, entry(seventh, used(6000)))
-	s.send(credit.Update, 3, entry(whole, used(6000)))
+	s.send(charging.Initial, 0, entry(whole, wants(6000)))
+	s.send(charging.Update, 1, entry(seventh, wants(6000)))
+	s.send(charging.Update, 2, entry(seventh, used(6000)))
+	s.send(charging.Update, 3, entry(whole, used(6000)))
 	if account := s.account(); account.VoiceUsed != 12_000 || account.Overrun > 0 {
 		t.Errorf("of %d s, %d is unpaid", account.VoiceUsed, account.Overrun)
 	}
@@ -29,8 +29,8 @@ func TestAServicesGrantCoversItsReportAmongManyIdleGroups(t *testing.T) {
 	s := newSession(t, credit.IMS, 6_000_000)
 	s.buyTalk()
 	first, seventh := u32(avp.RatingGroup, 1), u32(avp.ServiceIdentifier, 7)
-	s.send(credit.Initial, 0, entry(first, seventh, wants(12_000)))
-	s.send(credit.Update, 1, append(slices.Repeat([]*diam.AVP{entry(u32(avp.RatingGroup, 2))}, 300), entry(first, seventh, used(12_000)))...)
+	s.send(charging.Initial, 0, entry(first, seventh, wants(12_000)))
+	s.send(charging.Update, 1, append(slices.Repeat([]*diam.AVP{entry(u32(avp.RatingGroup, 2))}, 300), entry(first, seventh, used(12_000)))...)
 	if account := s.account(); account.VoiceUsed != 12_000 || account.Overrun > 0 || len(account.Reservations) > 0 {
 		t.Errorf("of %d s, %d is unpaid, and %+v is still held", account.VoiceUsed, account.Overrun, account.Reservations)
 	}
@@ -41,12 +41,12 @@ func TestALongUpdateIsChargedOnItsGrant(t *testing.T) {
 	for services, result := range map[uint32]uint32{200: credit.LimitReached, 800: credit.ServiceDenied} {
 		s := newSession(t, credit.IMS, 6_000_000)
 		s.buyTalk()
-		s.send(credit.Initial, 0, entry(u32(avp.RatingGroup, 1), wants(12_000)))
+		s.send(charging.Initial, 0, entry(u32(avp.RatingGroup, 1), wants(12_000)))
 		var entries []*diam.AVP
 		for service := range services {
 			entries = append(entries, entry(u32(avp.RatingGroup, 1), u32(avp.ServiceIdentifier, service), used(12_000/services), wants(1)))
 		}
-		answer := s.send(credit.Update, 1, entries...)
+		answer := s.send(charging.Update, 1, entries...)
 		account := s.account()
 		if got := answer.Grants[services-1].Result; account.VoiceUsed != 12_000 || account.Overrun > 0 || got != result {
 			t.Errorf("the 12,000 s of %d services were charged as %d, %d is unpaid, and the last got %d", services, account.VoiceUsed, account.Overrun, got)
@@ -60,12 +60,12 @@ func TestALongReportIsChargedOnItsServicesGrants(t *testing.T) {
 		s := newSession(t, credit.IMS, 7_000_000)
 		s.buyTalk()
 		first, seventh := u32(avp.RatingGroup, 1), u32(avp.ServiceIdentifier, 7)
-		s.send(credit.Initial, 0, entry(first, seventh, wants(11_000)), entry(u32(avp.RatingGroup, 2), wants(1000)))
+		s.send(charging.Initial, 0, entry(first, seventh, wants(11_000)), entry(u32(avp.RatingGroup, 2), wants(1000)))
 		entries := []*diam.AVP{entry(first, seventh, used(11_000))}
 		for service := range uint32(tariff.MaxServices) {
 			entries = append(entries, entry(u32(avp.RatingGroup, crowded), u32(avp.ServiceIdentifier, 100+service), used(1)))
 		}
-		if got, left := s.send(credit.Update, 1, entries...).Result, s.account().Balance; got != diam.Success || left != 1_000_000-excess*1500 {
+		if got, left := s.send(charging.Update, 1, entries...).Result, s.account().Balance; got != diam.Success || left != 1_000_000-excess*1500 {
 			t.Errorf("with many services in group %d, it got %d and left %d", crowded, got, left)
 		}
 	}
@@ -76,37 +76,11 @@ func TestAReportIsChargedInTheUnitOfItsGrantAfterAChange(t *testing.T) {
 	octets := u64(avp.CCTotalOctets, 1e6)
 	for _, counters := range [][]*diam.AVP{{octets}, {octets, u32(avp.CCTime, 600)}} {
 		s := newSession(t, credit.PacketData, 1_000_000)
-		s.send(credit.Initial, 0, entry(group(avp.RequestedServiceUnit)))
+		s.send(charging.Initial, 0, entry(group(avp.RequestedServiceUnit)))
 		s.context = credit.IMS
-		s.expect([]uint32{2001, 2001}, credit.Update, 1, entry(group(avp.UsedServiceUnit, counters...)))
+		s.expect([]uint32{2001, 2001}, charging.Update, 1, entry(group(avp.UsedServiceUnit, counters...)))
 		if a := s.account(); a.Spent != 9750 || a.VoiceUsed != 0 || len(a.Reservations) > 0 {
 			t.Errorf("a megabyte left the account as %+v", a)
-		}
-	}
-}
-
-func TestFewLongRequestsMayWait(t *testing.T) {
-	a, now := admission{limits: Limits{Pending: 64, Wait: time.Minute}}, time.Now()
-	first, second := a.enterLong("pgw", credit.Update, now), a.enterLong("pgw", credit.Update, now)
-	if first == nil || second == nil || a.enterLong("pgw", credit.Update, now) != nil || a.enter("pgw", credit.Update, now) == nil {
-		t.Fatal("two long requests must be admitted, and then only short ones")
-	}
-	if a.leave(first); a.enterLong("pgw", credit.Update, now) == nil {
-		t.Error("a long request kept its place after it left")
-	}
-}
-
-func TestAnAnswerGrantsNothingOnceItsReservationHasExpired(t *testing.T) {
-	for _, c := range []struct {
-		age                    time.Duration
-		first, validFor, units int64
-	}{
-		{0, 150, 150, 9}, {160 * time.Second, 150, 110, 9}, {299 * time.Second, 150, 1, 9}, {300 * time.Second, 150, 1, 0},
-		{time.Hour, 0, 0, 9}, // an event's
-	} {
-		reply := tariff.Credit{Grants: []tariff.Grant{{Units: 9}}, ValidFor: c.first}
-		if shorten(&reply, c.age); reply.ValidFor != c.validFor || reply.Grants[0].Units != c.units {
-			t.Errorf("%+v became %+v", c, reply)
 		}
 	}
 }

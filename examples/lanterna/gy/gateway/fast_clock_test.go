@@ -11,6 +11,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/internal/build"
@@ -32,8 +33,7 @@ type site struct {
 	cluster *client.Client
 	peer    *diameter.Conn
 	answers chan credit.Answer
-	gateway *Gateway
-	handle  func(*diameter.Conn, *diameter.Message) // the gateway's, unless a test replaces it
+	gateway *charging.Gateway
 }
 
 const payer = "447700900001"
@@ -55,12 +55,11 @@ func newSiteOn(t *testing.T, rules string, level int, keepEvents time.Duration) 
 	s.call("topup", `, "amount": 5000000`)
 
 	log := slog.New(slog.DiscardHandler)
-	g := New(s.cluster, Config{Limits: Limits{Pending: 100, Wait: time.Minute}, KeepEvents: keepEvents, Log: log})
-	s.gateway, s.handle = g, g.Handle
-	handle := func(peer *diameter.Conn, m *diameter.Message) { s.handle(peer, m) }
+	s.gateway = charging.New(s.cluster, charging.Config{Program: "gy", Limits: charging.Limits{Pending: 100, Wait: time.Minute}, KeepEvents: keepEvents, Log: log})
+	g := &Gateway{Core: s.gateway}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	go (&diameter.Server{Node: diameter.Node{Host: "gy.example", Realm: "example"}, Handle: handle, Log: log}).Serve(t.Context(), listener)
+	go (&diameter.Server{Node: diameter.Node{Host: "gy.example", Realm: "example"}, Handle: g.Handle, Log: log}).Serve(t.Context(), listener)
 	socket, err := net.Dial("tcp", listener.Addr().String())
 	must(t, err)
 	s.peer, err = diameter.Open(t.Context(), socket, smsc, time.Minute)
@@ -88,8 +87,8 @@ func (s *site) advance(d time.Duration) {
 }
 
 // text sends a request that pays for one message.
-func (s *site) text(kind credit.Kind, session string, made time.Time) credit.Answer {
-	one := credit.Service{Label: credit.RatingGroup(1), Used: credit.Amount(1, credit.Events)}
+func (s *site) text(kind charging.Kind, session string, made time.Time) credit.Answer {
+	one := credit.Service{Label: credit.RatingGroup(1), Used: charging.Amount(1, charging.Events)}
 	r := credit.Request{Session: session, Kind: kind, Subscriber: payer, Context: credit.SMS, Services: []credit.Service{one}, Made: uint32(made.Unix())}
 	s.peer.Send(r.Message(smsc))
 	return <-s.answers
@@ -102,14 +101,14 @@ func TestARequestFromAFastClockIsChargedOnce(t *testing.T) {
 		s := newSite(t, level, 0)
 		made := s.Now().Add(time.Hour)
 		send := func() {
-			s.text(credit.Event, "event", made)
-			s.text(credit.Termination, "report", made)
+			s.text(charging.Event, "event", made)
+			s.text(charging.Termination, "report", made)
 		}
 		send()
 		s.call("topup", `, "amount": 50000000`)
 		for i := range 300 {
-			s.text(credit.Event, fmt.Sprint("later", i), made)
-			s.text(credit.Termination, fmt.Sprint("stray", i), made)
+			s.text(charging.Event, fmt.Sprint("later", i), made)
+			s.text(charging.Termination, fmt.Sprint("stray", i), made)
 		}
 		for _, wait := range []time.Duration{10 * time.Minute, 55*time.Minute - time.Second, time.Second, time.Minute, time.Hour} {
 			s.advance(wait)
@@ -124,12 +123,12 @@ func TestADateThatNoReceiptCanOutlastIsRefused(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, release.LowestServed, 25*time.Hour)
 	for _, c := range []struct {
-		kind  credit.Kind
+		kind  charging.Kind
 		ahead time.Duration
 		want  uint32
 	}{
-		{credit.Event, 20 * time.Second, diam.Success}, {credit.Event, 10 * time.Minute, diam.InvalidAVPValue},
-		{credit.Initial, 24 * time.Hour, diam.Success}, {credit.Initial, 26 * time.Hour, diam.InvalidAVPValue},
+		{charging.Event, 20 * time.Second, diam.Success}, {charging.Event, 10 * time.Minute, diam.InvalidAVPValue},
+		{charging.Initial, 24 * time.Hour, diam.Success}, {charging.Initial, 26 * time.Hour, diam.InvalidAVPValue},
 	} {
 		if a := s.text(c.kind, fmt.Sprint(c), s.Now().Add(c.ahead)); a.Result != c.want {
 			t.Errorf("an %v that was dated %v ahead got %d %s", c.kind, c.ahead, a.Result, a.Reason)

@@ -8,7 +8,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 
-	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/charging"
 )
 
 // These requests are made from what was truly used, and in any of the ways to say that. So the bill is known without reading them.
@@ -37,12 +37,12 @@ func shuffled(random *rand.Rand, avps []*diam.AVP) []*diam.AVP {
 }
 
 // someUsage returns the entries of a request, and how many units they hold. That is a multiple of 4, so no price is rounded.
-func someUsage(random *rand.Rand, kind credit.Kind, service int) (avps []*diam.AVP, total int64) {
+func someUsage(random *rand.Rand, kind charging.Kind, service int) (avps []*diam.AVP, total int64) {
 	entries := 1 + random.Uint32N(4)
 	for i := range entries {
 		var members []*diam.AVP
 		pieces, code := 1+random.Uint32N(3), uint32(avp.UsedServiceUnit)
-		if kind == credit.Event && random.IntN(2) == 0 {
+		if kind == charging.Event && random.IntN(2) == 0 {
 			pieces, code = 1, avp.RequestedServiceUnit
 		}
 		style, marked := random.Uint64(), random.IntN(2) == 0
@@ -54,7 +54,7 @@ func someUsage(random *rand.Rand, kind credit.Kind, service int) (avps []*diam.A
 			}
 			members, total = append(members, group(code, shuffled(random, counters)...)), total+int64(units)
 		}
-		if i == 0 && (kind != credit.Event || entries == 1) && random.IntN(3) == 0 {
+		if i == 0 && (kind != charging.Event || entries == 1) && random.IntN(3) == 0 {
 			avps = members
 			continue
 		}
@@ -72,9 +72,9 @@ func TestAllUsageIsChargedAtItsPriceHoweverItIsSaid(t *testing.T) {
 			s := newSession(t, context, 1e12)
 			var owed int64
 			for number := range uint32(40) {
-				kind := map[uint32]credit.Kind{0: credit.Initial, 39: credit.Termination}[number]
+				kind := map[uint32]charging.Kind{0: charging.Initial, 39: charging.Termination}[number]
 				if kind == 0 {
-					kind = []credit.Kind{credit.Update, credit.Event}[random.IntN(2)]
+					kind = []charging.Kind{charging.Update, charging.Event}[random.IntN(2)]
 				}
 				network := []string{"00101", "26201", "310260"}[random.IntN(3)]
 				avps, units := someUsage(random, kind, service)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fiorix/go-diameter/v4/diam"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/internal/release"
 )
@@ -17,7 +18,7 @@ func TestALongRequestDoesNotLetASwappedSIMSpend(t *testing.T) {
 	s.call("swap_sim", `, "imsi": "001010000000002"`)
 	send := func(session string, entries int) credit.Answer {
 		r := credit.Request{
-			Session: session, Kind: credit.Event, Subscriber: payer, IMSI: old, Context: credit.SMS, Services: make([]credit.Service, entries), Made: uint32(s.Now().Unix()),
+			Session: session, Kind: charging.Event, Subscriber: payer, IMSI: old, Context: credit.SMS, Services: make([]credit.Service, entries), Made: uint32(s.Now().Unix()),
 		}
 		s.peer.Send(r.Message(smsc))
 		return <-s.answers

@@ -8,6 +8,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 )
 
@@ -83,16 +84,16 @@ func TestEveryAmountIsChargedOrRefused(t *testing.T) {
 	var sessions []*session
 	for _, context := range []string{credit.IMS, credit.SMS, credit.PacketData, "32275@3gpp.org"} {
 		s := newSession(t, context, 1e12)
-		s.send(credit.Initial, 0)
+		s.send(charging.Initial, 0)
 		sessions = append(sessions, s)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	for number := range uint32(5000) {
-		which, kind := random.IntN(4), []credit.Kind{credit.Update, credit.Event}[random.IntN(2)]
+		which, kind := random.IntN(4), []charging.Kind{charging.Update, charging.Event}[random.IntN(2)]
 		s := sessions[which]
 		own, requested, used := append(countCodes[:3:3], 0)[which], someCounts(random), someCounts(random)
 		meant := readings(false, own, used)
-		if kind == credit.Event {
+		if kind == charging.Event {
 			meant = readings(true, own, requested, used)
 		}
 		s.later++
@@ -100,7 +101,7 @@ func TestEveryAmountIsChargedOrRefused(t *testing.T) {
 		results := resultsOf(s.send(kind, 1+number, entry(append(requested.as(avp.RequestedServiceUnit), used.as(avp.UsedServiceUnit)...)...)))
 		charged := s.account().Spent - before
 		plain, refused := len(meant) == 1 && meant[0] >= 0, slices.Contains(results, credit.RatingFailed)
-		if plain && charged != meant[0] || !plain && !refused || kind == credit.Event && refused && charged != 0 {
+		if plain && charged != meant[0] || !plain && !refused || kind == charging.Event && refused && charged != 0 {
 			t.Fatalf("the %v in %s that asked for %v and used %v got %v, and cost %d of %v", kind, s.context, requested, used, results, charged, meant)
 		}
 	}
@@ -108,26 +109,26 @@ func TestEveryAmountIsChargedOrRefused(t *testing.T) {
 
 func TestADebitInMoneyIsBlamedWhole(t *testing.T) {
 	s, debit := newSession(t, credit.SMS, 9_000_000), entry(group(avp.RequestedServiceUnit, money(5)))
-	s.expect([]uint32{5031}, credit.Event, 0, debit)
+	s.expect([]uint32{5031}, charging.Event, 0, debit)
 	s.blames(debit)
 }
 
 func TestOctetsThatMayBeCountedTwiceAreRefusedUnlessTheyAgree(t *testing.T) {
 	s := newSession(t, credit.PacketData, 9_000_000)
-	s.send(credit.Initial, 0)
+	s.send(charging.Initial, 0)
 	total, in := group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 5000)), u64(avp.CCInputOctets, 2000)
-	s.expect([]uint32{2001, 5031}, credit.Update, 1, entry(total, group(avp.UsedServiceUnit, in)))
-	s.expect([]uint32{2001, 5031}, credit.Update, 2, entry(total, group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 1), in)))
+	s.expect([]uint32{2001, 5031}, charging.Update, 1, entry(total, group(avp.UsedServiceUnit, in)))
+	s.expect([]uint32{2001, 5031}, charging.Update, 2, entry(total, group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 1), in)))
 }
 
 func TestARequestThatSaysTwoThingsIsRefused(t *testing.T) {
 	s := newSession(t, credit.IMS, 9_000_000)
-	s.expect([]uint32{5009}, credit.Initial, 0, entry(group(avp.UsedServiceUnit, u32(avp.CCTime, 5), u32(avp.CCTime, 5))))
-	s.expect([]uint32{5009}, credit.Initial, 0, entry(u32(avp.RatingGroup, 1), u32(avp.RatingGroup, 2), used(5)))
-	s.expect([]uint32{5009}, credit.Initial, 0, roaming("00101"), roaming("310150"), used(5))
-	s.expect([]uint32{5004}, credit.Initial, 0, roaming("31"), used(5))
-	s.expect([]uint32{5004}, credit.Initial, 0, subscription(0, "45"), used(5))
-	s.expect([]uint32{2001}, credit.Initial, 0, subscription(0, "+44"), text(avp.ServiceContextID, credit.IMS), used(5))
+	s.expect([]uint32{5009}, charging.Initial, 0, entry(group(avp.UsedServiceUnit, u32(avp.CCTime, 5), u32(avp.CCTime, 5))))
+	s.expect([]uint32{5009}, charging.Initial, 0, entry(u32(avp.RatingGroup, 1), u32(avp.RatingGroup, 2), used(5)))
+	s.expect([]uint32{5009}, charging.Initial, 0, roaming("00101"), roaming("310150"), used(5))
+	s.expect([]uint32{5004}, charging.Initial, 0, roaming("31"), used(5))
+	s.expect([]uint32{5004}, charging.Initial, 0, subscription(0, "45"), used(5))
+	s.expect([]uint32{2001}, charging.Initial, 0, subscription(0, "+44"), text(avp.ServiceContextID, credit.IMS), used(5))
 }
 
 func TestAnAddressNamesItsSubscriberInAnySpelling(t *testing.T) {
@@ -139,9 +140,9 @@ func TestAnAddressNamesItsSubscriberInAnySpelling(t *testing.T) {
 		"sip:" + imsi + "@ims.example.net":                    "imsi:" + imsi,
 		"sip:10.0.0.1":                                        "imsi:" + imsi,
 	} {
-		m, err := decode(request(credit.Event, credit.SMS, subscription(2, address), subscription(1, imsi)))
+		m, err := decode(request(charging.Event, credit.SMS, subscription(2, address), subscription(1, imsi)))
 		must(t, err)
-		if _, c, refusal := translate(m); refusal != nil || c.args.Account != want {
+		if _, c, refusal := translate(m); refusal != nil || c.Args.Account != want {
 			t.Errorf("%s became %+v, %+v", address, c, refusal)
 		}
 	}

@@ -9,11 +9,14 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/examples/lanterna/tariff"
 	"example.com/rulebook/sdk/sdktest"
 )
+
+const method = "credit_control"
 
 // A session is one of ada's. Its requests go from bytes through the real rules to an answer, with no cluster and so with no receipts.
 type session struct {
@@ -40,18 +43,18 @@ func (s *session) account() (account tariff.Statement) {
 }
 
 // send returns the answer to a request, as a client reads it.
-func (s *session) send(kind credit.Kind, number uint32, avps ...*diam.AVP) credit.Answer {
+func (s *session) send(kind charging.Kind, number uint32, avps ...*diam.AVP) credit.Answer {
 	s.Helper()
 	m, err := decode(request(kind, s.context, append(avps, ada)...))
 	must(s.T, err)
 	r, c, answer := translate(m)
 	if answer == nil {
-		c.args.Number, c.args.Kept = number, 300
-		c.args.Made += s.later
-		ran := s.book.Call(method, c.args)
+		c.Args.Number, c.Args.Kept = number, 300
+		c.Args.Made += s.later
+		ran := s.book.Call(method, c.Args)
 		var reply tariff.Credit
 		ran.Reply.Decode(&reply)
-		answer = c.answerOf(&r, &client.Answer{Outcome: client.Outcome(ran.Outcome), Reason: ran.Reason}, &reply)
+		answer = answerOf(&r, c.Answer(&client.Answer{Outcome: client.Outcome(ran.Outcome), Reason: ran.Reason}, &reply))
 	}
 	s.last = answer.Message(diameter.Node{Host: "gy", Realm: "example"}, m)
 	must(s.T, keepsPromises(&r, s.last))
@@ -59,7 +62,7 @@ func (s *session) send(kind credit.Kind, number uint32, avps ...*diam.AVP) credi
 }
 
 // expect sends a request, and compares the answer's own result and then those of its groups.
-func (s *session) expect(results []uint32, kind credit.Kind, number uint32, avps ...*diam.AVP) {
+func (s *session) expect(results []uint32, kind charging.Kind, number uint32, avps ...*diam.AVP) {
 	s.Helper()
 	answer := s.send(kind, number, avps...)
 	if got := resultsOf(answer); !slices.Equal(got, results) {
@@ -95,7 +98,7 @@ func keepsPromises(r *credit.Request, answer *diameter.Message) error {
 	if slices.Contains(resultsOf(a), credit.RatingFailed) && !answer.AVP.Has(diameter.FailedAVP) {
 		return fmt.Errorf("a 5031 has no Failed-AVP: %+v", a)
 	}
-	if a.Result != diam.Success || r.Kind == credit.Termination {
+	if a.Result != diam.Success || r.Kind == charging.Termination {
 		return nil
 	}
 	for i, s := range r.Services {

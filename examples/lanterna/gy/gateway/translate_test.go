@@ -14,6 +14,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam/datatype"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/examples/lanterna/tariff"
@@ -58,11 +59,11 @@ func dated(made time.Time) *diam.AVP {
 	return diam.NewAVP(avp.EventTimestamp, avp.Mbit, 0, datatype.Time(made))
 }
 
-func request(kind credit.Kind, context string, avps ...*diam.AVP) []byte {
+func request(kind charging.Kind, context string, avps ...*diam.AVP) []byte {
 	return undated(kind, context, append(avps, dated(noon))...)
 }
 
-func undated(kind credit.Kind, context string, avps ...*diam.AVP) []byte {
+func undated(kind charging.Kind, context string, avps ...*diam.AVP) []byte {
 	m := diam.NewRequest(diam.CreditControl, diameter.Application, nil)
 	start := []*diam.AVP{text(avp.SessionID, "s"), text(avp.ServiceContextID, context), u32(avp.CCRequestType, uint32(kind)), u32(avp.CCRequestNumber, 1)}
 	for _, v := range append(start, avps...) {
@@ -85,21 +86,21 @@ var (
 		refusal uint32
 	}{
 		"Open5GS": {
-			wire: request(credit.Update, "32251@3gpp.org", subscription(1, "001010000000001"), ada, u32(avp.RequestedAction, 0), roaming("00101"), entry(
+			wire: request(charging.Update, "32251@3gpp.org", subscription(1, "001010000000001"), ada, u32(avp.RequestedAction, 0), roaming("00101"), entry(
 				group(avp.RequestedServiceUnit, u64(avp.CCTotalOctets, 1e6)),
 				group(avp.UsedServiceUnit, u32(avp.CCTime, 30), u64(avp.CCInputOctets, 700), u64(avp.CCOutputOctets, 80)),
 			)),
 			uses: uses{{Service: "data", Used: 780, Want: 1e6, Others: []tariff.Count{{Service: "voice", Used: 30}}}},
 		},
 		"Kamailio": {
-			wire: request(credit.Update, "ext.01.001.8.32260@3gpp.org", subscription(2, "sip:+44@ims.example.net;user=phone"), entry(
+			wire: request(charging.Update, "ext.01.001.8.32260@3gpp.org", subscription(2, "sip:+44@ims.example.net;user=phone"), entry(
 				group(avp.RequestedServiceUnit, u32(avp.CCTime, 30)), u32(avp.ServiceIdentifier, 1000), u32(avp.RatingGroup, 100),
 				group(avp.UsedServiceUnit, u32(avp.CCTime, 22)),
 			)),
 			uses: uses{{Group: 100, Part: 1<<32 + 1000, Service: "voice", Used: 22, Want: 30}},
 		},
 		"several services, abroad": {
-			wire: request(credit.Update, "32251@3gpp.org", subscription(0, "+44"), roaming("20801"),
+			wire: request(charging.Update, "32251@3gpp.org", subscription(0, "+44"), roaming("20801"),
 				entry(u32(avp.RatingGroup, 1), group(avp.RequestedServiceUnit)),
 				entry(u32(avp.ServiceIdentifier, 2), group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 5)), group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 6))),
 				entry(u32(avp.RatingGroup, 3), group(avp.RequestedServiceUnit, u64(avp.CCTotalOctets, math.MaxUint64))),
@@ -109,20 +110,20 @@ var (
 			former: []uint32{0, 2, 0},
 		},
 		"a total, and the same octets by direction": {
-			wire: request(credit.Update, "32251@3gpp.org", ada, entry(
+			wire: request(charging.Update, "32251@3gpp.org", ada, entry(
 				group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 780)), group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 700), u64(avp.CCOutputOctets, 80)),
 			)),
 			uses: uses{{Service: "data", Used: 780}},
 		},
 		"a total before a change of tariff, and directions after it": {
-			wire: request(credit.Update, "32251@3gpp.org", ada, entry(
+			wire: request(charging.Update, "32251@3gpp.org", ada, entry(
 				group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 0), u64(avp.CCTotalOctets, 500)),
 				group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 1), u64(avp.CCInputOctets, 200), u64(avp.CCOutputOctets, 80)),
 			)),
 			uses: uses{{Service: "data", Used: 780}},
 		},
 		"a total, and the same octets on each side of a change of tariff": {
-			wire: request(credit.Update, "32251@3gpp.org", ada, entry(
+			wire: request(charging.Update, "32251@3gpp.org", ada, entry(
 				group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 780)),
 				group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 0), u64(avp.CCInputOctets, 700)),
 				group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 1), u64(avp.CCOutputOctets, 80)),
@@ -130,43 +131,43 @@ var (
 			uses: uses{{Service: "data", Used: 780}},
 		},
 		"usage beside a group": {
-			wire: request(credit.Update, "32251@3gpp.org", ada, group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 5)), entry(u32(avp.RatingGroup, 1))),
+			wire: request(charging.Update, "32251@3gpp.org", ada, group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 5)), entry(u32(avp.RatingGroup, 1))),
 			uses: uses{{Group: 1, Service: "data"}, {Service: "data", Used: 5}},
 		},
 		"a network in the request itself": {
-			wire: request(credit.Event, "32274@3gpp.org", ada, of3GPP(text(avp.TGPPSGSNMCCMNC, "310260"))), zone: "world", uses: uses{{Service: "sms", Want: 1}},
+			wire: request(charging.Event, "32274@3gpp.org", ada, of3GPP(text(avp.TGPPSGSNMCCMNC, "310260"))), zone: "world", uses: uses{{Service: "sms", Want: 1}},
 		},
 		"octets that would wrap round": {
-			wire:    request(credit.Initial, credit.PacketData, ada, group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 1<<63), u64(avp.CCOutputOctets, 1<<63))),
+			wire:    request(charging.Initial, credit.PacketData, ada, group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 1<<63), u64(avp.CCOutputOctets, 1<<63))),
 			refusal: credit.RatingFailed,
 		},
 		"a termination that names many idle groups": {
-			wire: request(credit.Termination, "32260@3gpp.org", append(slices.Repeat([]*diam.AVP{entry(u32(avp.RatingGroup, 1))}, 300),
+			wire: request(charging.Termination, "32260@3gpp.org", append(slices.Repeat([]*diam.AVP{entry(u32(avp.RatingGroup, 1))}, 300),
 				ada, entry(u32(avp.RatingGroup, 2), group(avp.UsedServiceUnit, u32(avp.CCTime, 5))))...),
 			uses: uses{{Group: 2, Service: "voice", Used: 5}},
 		},
 		"one service of rating group 0": {
-			wire: request(credit.Initial, credit.IMS, ada, entry(u32(avp.RatingGroup, 0), u32(avp.ServiceIdentifier, 7), wants(9))),
+			wire: request(charging.Initial, credit.IMS, ada, entry(u32(avp.RatingGroup, 0), u32(avp.ServiceIdentifier, 7), wants(9))),
 			uses: uses{{Part: 1<<32 + 7, Service: "voice", Want: 9}},
 		},
 		"a group of the table, in a context that has no unit": {
-			wire: request(credit.Update, "video@example.net", ada, entry(u32(avp.RatingGroup, 1), used(3)), entry(u32(avp.RatingGroup, voiceGroup), used(4))),
+			wire: request(charging.Update, "video@example.net", ada, entry(u32(avp.RatingGroup, 1), used(3)), entry(u32(avp.RatingGroup, voiceGroup), used(4))),
 			uses: uses{{Group: voiceGroup, Service: "voice", Used: 4}},
 		},
 		"an event in another unit than its context's": {
-			wire: request(credit.Event, credit.PacketData, ada, group(avp.RequestedServiceUnit, u64(avp.CCServiceSpecificUnits, 2))),
+			wire: request(charging.Event, credit.PacketData, ada, group(avp.RequestedServiceUnit, u64(avp.CCServiceSpecificUnits, 2))),
 			uses: uses{{Service: "sms", Want: 2}},
 		},
-		"an undated report":          {wire: undated(credit.Update, credit.IMS, ada, used(5)), uses: uses{{Service: "voice", Used: 5}}},
-		"an undated event":           {wire: undated(credit.Event, credit.SMS, ada), refusal: diam.MissingAVP},
-		"an undated initial request": {wire: undated(credit.Initial, credit.IMS, ada, wants(5)), refusal: diam.MissingAVP},
-		"a message with no amount":   {wire: request(credit.Event, "32274@3gpp.org", ada, roaming("310260")), zone: "world", uses: uses{{Service: "sms", Want: 1}}},
-		"a refund":                   {wire: request(credit.Event, "32274@3gpp.org", ada, u32(avp.RequestedAction, 1)), refusal: diam.InvalidAVPValue},
-		"no unit and no context":     {wire: request(credit.Initial, "", ada, entry(group(avp.RequestedServiceUnit))), refusal: credit.RatingFailed},
-		"no subscriber":              {wire: request(credit.Initial, ""), refusal: diam.MissingAVP},
-		"a long memory":              {wire: request(credit.Initial, "", ada, text(avp.ProxyInfo, strings.Repeat("x", 9000))), refusal: diam.InvalidMessageLength},
+		"an undated report":          {wire: undated(charging.Update, credit.IMS, ada, used(5)), uses: uses{{Service: "voice", Used: 5}}},
+		"an undated event":           {wire: undated(charging.Event, credit.SMS, ada), refusal: diam.MissingAVP},
+		"an undated initial request": {wire: undated(charging.Initial, credit.IMS, ada, wants(5)), refusal: diam.MissingAVP},
+		"a message with no amount":   {wire: request(charging.Event, "32274@3gpp.org", ada, roaming("310260")), zone: "world", uses: uses{{Service: "sms", Want: 1}}},
+		"a refund":                   {wire: request(charging.Event, "32274@3gpp.org", ada, u32(avp.RequestedAction, 1)), refusal: diam.InvalidAVPValue},
+		"no unit and no context":     {wire: request(charging.Initial, "", ada, entry(group(avp.RequestedServiceUnit))), refusal: credit.RatingFailed},
+		"no subscriber":              {wire: request(charging.Initial, ""), refusal: diam.MissingAVP},
+		"a long memory":              {wire: request(charging.Initial, "", ada, text(avp.ProxyInfo, strings.Repeat("x", 9000))), refusal: diam.InvalidMessageLength},
 		"no such type":               {wire: request(5, "", ada), refusal: diam.InvalidAVPValue},
-		"a short count":              {wire: request(credit.Update, "", ada, entry(group(avp.UsedServiceUnit, u32(avp.CCTotalOctets, 1)))), refusal: diam.InvalidAVPLenght},
+		"a short count":              {wire: request(charging.Update, "", ada, entry(group(avp.UsedServiceUnit, u32(avp.CCTotalOctets, 1)))), refusal: diam.InvalidAVPLenght},
 	}
 )
 
@@ -177,11 +178,15 @@ func decode(wire []byte) (*diameter.Message, error) {
 // voiceGroup is the one rating group of these tests' table.
 const voiceGroup = 70
 
-var terms = Terms{Home: []string{"001"}, Groups: map[uint32]credit.Unit{voiceGroup: credit.Seconds}}
+var terms = charging.Terms{Home: []string{"001"}, Groups: map[uint32]charging.Unit{voiceGroup: charging.Seconds}}
 
-func translate(m *diameter.Message) (r credit.Request, c *call, refusal *credit.Answer) {
-	if r, refusal = credit.ReadRequest(m); refusal == nil {
-		c, refusal = terms.callOf(&r)
+func translate(m *diameter.Message) (r credit.Request, c *charging.Call, refusal *credit.Answer) {
+	if r, refusal = new(Gateway).read(m); refusal != nil {
+		return r, nil, refusal
+	}
+	c, refused := terms.CallOf(requestOf(&r))
+	if refused != nil {
+		refusal = answerOf(&r, refused)
 	}
 	return r, c, refusal
 }
@@ -197,8 +202,8 @@ func TestRequestsBecomeCalls(t *testing.T) {
 			if refusal.Result != c.refusal {
 				t.Errorf("%s got %+v", name, refusal)
 			}
-		case c.refusal != 0 || got.args.Account != "44" || got.args.Zone != c.zone || !reflect.DeepEqual(got.args.Services, c.uses) || !slices.Equal(got.args.Former, c.former):
-			t.Errorf("%s became %+v", name, got.args)
+		case c.refusal != 0 || got.Args.Account != "44" || got.Args.Zone != c.zone || !reflect.DeepEqual(got.Args.Services, c.uses) || !slices.Equal(got.Args.Former, c.former):
+			t.Errorf("%s became %+v", name, got.Args)
 		}
 	}
 }
@@ -206,11 +211,11 @@ func TestRequestsBecomeCalls(t *testing.T) {
 func TestARequestIsDatedByItsEventTimestamp(t *testing.T) {
 	for _, year := range []int{2027, 2040} { // Diameter's clock wraps between them
 		made := time.Date(year, time.January, 5, 12, 0, 0, 0, time.UTC)
-		m, err := decode(undated(credit.Event, credit.SMS, ada, dated(made)))
+		m, err := decode(undated(charging.Event, credit.SMS, ada, dated(made)))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, c, refusal := translate(m); refusal != nil || int64(c.args.Made) != made.Unix() {
+		if _, c, refusal := translate(m); refusal != nil || int64(c.Args.Made) != made.Unix() {
 			t.Errorf("a request of %v became %+v, %+v", made, c, refusal)
 		}
 	}
@@ -230,13 +235,13 @@ func FuzzRequest(f *testing.F) {
 		r, c, answer := translate(m)
 		if answer == nil {
 			var reply tariff.Credit
-			for _, use := range c.args.Services {
+			for _, use := range c.Args.Services {
 				if use.Used < 0 || use.Want < 0 {
 					t.Fatalf("a negative amount: %+v", use)
 				}
 				reply.Grants = append(reply.Grants, tariff.Grant{Units: use.Want, Final: true})
 			}
-			answer = c.answerOf(&r, &client.Answer{Outcome: client.OK}, &reply)
+			answer = answerOf(&r, c.Answer(&client.Answer{Outcome: client.OK}, &reply))
 		}
 		sent := answer.Message(diameter.Node{Host: "gy", Realm: "example"}, m)
 		if err := keepsPromises(&r, sent); err != nil {
@@ -263,29 +268,6 @@ func BenchmarkTranslation(b *testing.B) {
 		wire.Reset(requests["Open5GS"].wire)
 		m, _ := reader.Read()
 		r, c, _ := translate(m)
-		c.answerOf(&r, &client.Answer{Outcome: client.OK}, &reply).Message(diameter.Node{Host: "gy", Realm: "example"}, m).Append(nil)
+		answerOf(&r, c.Answer(&client.Answer{Outcome: client.OK}, &reply)).Message(diameter.Node{Host: "gy", Realm: "example"}, m).Append(nil)
 	}
-}
-
-func TestNewSessionsAreRefusedBeforeRunningOnes(t *testing.T) {
-	now := time.Now()
-	a := admission{limits: Limits{Pending: 4, Wait: 2 * time.Second}}
-	admits := func(kind credit.Kind, after time.Duration, want bool) {
-		t.Helper()
-		if got := a.enter("pgw", kind, now.Add(after)) != nil; got != want {
-			t.Fatalf("with %d pending, after %v, admitting an %v gave %v", a.pending(), after, kind, got)
-		}
-	}
-	oldest := a.enter("pgw", credit.Initial, now)
-	admits(credit.Event, time.Second, false)
-	admits(credit.Update, time.Second, true)
-	admits(credit.Update, 2*time.Second, false)
-	a.renew(oldest, now.Add(2*time.Second))
-	admits(credit.Update, 2*time.Second, true)
-	admits(credit.Initial, 0, false)
-	admits(credit.Termination, 0, true)
-	admits(credit.Termination, 0, false)
-	a.leave(oldest)
-	a.close()
-	admits(credit.Termination, 0, false)
 }

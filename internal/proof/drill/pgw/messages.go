@@ -7,6 +7,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/charging"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/examples/lanterna/model"
@@ -21,11 +22,11 @@ import (
 var Node = diameter.Node{Host: "pgw.lanterna.example", Realm: "lanterna.example"}
 
 var (
-	kinds = [...]credit.Kind{
-		workload.Initial: credit.Initial, workload.Update: credit.Update, workload.Termination: credit.Termination, workload.SingleEvent: credit.Event,
+	kinds = [...]charging.Kind{
+		workload.Initial: charging.Initial, workload.Update: charging.Update, workload.Termination: charging.Termination, workload.SingleEvent: charging.Event,
 	}
-	units    = map[string]credit.Unit{"data": credit.Octets, "voice": credit.Seconds, "sms": credit.Events}
-	contexts = [...]string{credit.Octets: credit.PacketData, credit.Seconds: credit.IMS, credit.Events: credit.SMS}
+	units    = map[string]charging.Unit{"data": charging.Octets, "voice": charging.Seconds, "sms": charging.Events}
+	contexts = [...]string{charging.Octets: credit.PacketData, charging.Seconds: credit.IMS, charging.Events: credit.SMS}
 	networks = map[string]string{"": "00101", "europe": "20801", "world": "310260"}
 
 	fates   = map[string]history.Fate{"ok": history.OK, "declined": history.Declined, "failed": history.Failed}
@@ -42,7 +43,7 @@ const validity = 150
 func requestOf(op workload.Op, args *model.CreditControlArgs) *credit.Request {
 	use := args.Services[0]
 	unit := units[use.Service]
-	service := credit.Service{Label: credit.RatingGroup(use.Group), Asks: use.Want > 0, Requested: credit.Amount(use.Want, unit), Used: credit.Amount(use.Used, unit)}
+	service := credit.Service{Label: credit.RatingGroup(use.Group), Asks: use.Want > 0, Requested: charging.Amount(use.Want, unit), Used: charging.Amount(use.Used, unit)}
 	return &credit.Request{
 		Session: op.SessionID(), Kind: kinds[op.Step], Number: args.Number, Subscriber: args.Account,
 		Context: contexts[unit], Network: networks[args.Zone], Services: []credit.Service{service}, Made: op.Made, WantsReceipt: true,
@@ -78,14 +79,14 @@ func replyOf(request *credit.Request, a *credit.Answer) (_ *model.CreditControlR
 		return reply, declinesSoundly(request, a)
 	}
 	sound = a.Result == results[a.Reason] // an event fails with its entries
-	if request.Kind != credit.Event {
+	if request.Kind != charging.Event {
 		sound, reply.ValidFor = a.Result == diam.Success, validity
 	}
 	for _, g := range a.Grants {
 		grant := model.Grant{Final: g.Final, Refusal: a.Reason} // a request of the drill has only one service
 		for unit, context := range contexts {
 			if context == request.Context {
-				grant.Units = g.Units.Of(credit.Unit(unit))
+				grant.Units = g.Units.Of(charging.Unit(unit))
 			}
 		}
 		if grant.Units > 0 {
@@ -104,7 +105,7 @@ func declinesSoundly(request *credit.Request, a *credit.Answer) bool {
 		ofService = credit.ServiceDenied
 	}
 	for _, g := range a.Grants {
-		if g.Result != ofService || g.Units != (credit.Units{}) {
+		if g.Result != ofService || g.Units != (charging.Units{}) {
 			return false
 		}
 	}

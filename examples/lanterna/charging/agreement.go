@@ -1,4 +1,4 @@
-package gateway
+package charging
 
 import (
 	"context"
@@ -36,8 +36,8 @@ func (g *Gateway) CheckTerms(ctx context.Context) error {
 	return nil
 }
 
-// WatchTerms reports it whenever the cluster's terms differ from the gateway's, until ctx ends.
-func (g *Gateway) WatchTerms(ctx context.Context) {
+// watchTerms reports it whenever the cluster's terms differ from the gateway's, until ctx ends.
+func (g *Gateway) watchTerms(ctx context.Context) {
 	for ticks := time.Tick(termsPeriod); ; {
 		select {
 		case <-ticks:

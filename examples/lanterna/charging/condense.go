@@ -1,11 +1,10 @@
-package gateway
+package charging
 
 import (
 	"cmp"
 	"maps"
 	"slices"
 
-	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/tariff"
 )
 
@@ -14,21 +13,22 @@ const fewEntries = 16
 
 // mayLighten reports whether a request that ran out of fuel might not if it were condensed.
 func (x *exchange) mayLighten() bool {
-	return !x.lightened && x.request.Kind != credit.Event && len(x.args.Services) > fewEntries
+	return !x.lightened && x.request.Kind != Event && len(x.Args.Services) > fewEntries
 }
 
 // condense fits a session's request into as many entries as the rules take. Its usage is charged, and it is granted nothing.
-func (c *call) condense(r *credit.Request) {
+func (c *Call) condense() {
+	r := c.request
 	for i := range c.entries {
-		if r.Services[i].Asks && r.Kind != credit.Termination {
+		if r.Services[i].Asks && r.Kind != Termination {
 			c.entries[i].refusal = cmp.Or(c.entries[i].refusal, tooManyServices)
 		}
 	}
-	c.args.Former = nil
+	c.Args.Former = nil
 	c.sum()
 	summed := c.groupsToSum()
-	for i := range c.args.Services {
-		if use := &c.args.Services[i]; summed[use.Group] {
+	for i := range c.Args.Services {
+		if use := &c.Args.Services[i]; summed[use.Group] {
 			use.Part = tariff.SumPart
 		}
 	}
@@ -36,12 +36,12 @@ func (c *call) condense(r *credit.Request) {
 }
 
 // groupsToSum chooses as few rating groups as will do, since a sum ends no grant, and does not say which it has used.
-func (c *call) groupsToSum() map[uint32]bool {
+func (c *Call) groupsToSum() map[uint32]bool {
 	sizes := map[uint32]int{}
-	for _, use := range c.args.Services {
+	for _, use := range c.Args.Services {
 		sizes[use.Group]++
 	}
-	chosen, excess := map[uint32]bool{}, len(c.args.Services)-tariff.MaxServices
+	chosen, excess := map[uint32]bool{}, len(c.Args.Services)-tariff.MaxServices
 	for _, group := range slices.SortedFunc(maps.Keys(sizes), func(a, b uint32) int { return cmp.Or(sizes[b]-sizes[a], cmp.Compare(a, b)) }) {
 		chosen[group] = excess > 0
 		excess -= sizes[group] - 1
@@ -50,14 +50,14 @@ func (c *call) groupsToSum() map[uint32]bool {
 }
 
 // sum leaves in the arguments one entry for each name that has usage, and none that wants anything. A rating group has only one service.
-func (c *call) sum() {
+func (c *Call) sum() {
 	type name struct {
 		group uint32
 		part  uint64
 	}
 	var sums []tariff.ServiceUse
-	places, moved := map[name]int{}, make([]int, len(c.args.Services))
-	for i, use := range c.args.Services {
+	places, moved := map[name]int{}, make([]int, len(c.Args.Services))
+	for i, use := range c.Args.Services {
 		if !reports(use) {
 			moved[i] = leftOut
 			continue
@@ -70,7 +70,7 @@ func (c *call) sum() {
 		moved[i] = places[its]
 		addUsage(&sums[moved[i]], use)
 	}
-	c.args.Services = sums
+	c.Args.Services = sums
 	for i, e := range c.entries {
 		if e.place != leftOut {
 			c.entries[i].place = moved[e.place]

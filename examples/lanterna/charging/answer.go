@@ -1,20 +1,17 @@
-package gateway
+package charging
 
 import (
 	"cmp"
 	"slices"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
-
 	"example.com/rulebook/client"
-	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/tariff"
 )
 
 // The reasons for which the gateway itself refuses a service.
 const (
-	noUnit          = "no_unit"           // neither its rating group nor the Service-Context-Id has one
+	noUnit          = "no_unit"           // neither its rating group nor its request has one
 	otherUnit       = "other_unit"        // it has an amount of money, or asks for or reports only units that are not its own
 	badUnits        = "bad_units"         // an absurd or unclear amount, or an event's lack of one
 	ambiguousQuota  = "ambiguous_quota"   // an event has units beside its groups; the rules give this reason too
@@ -25,27 +22,25 @@ const (
 // reportWithin is the least time that is left for the report on a grant that was answered late.
 const reportWithin = 30 * time.Second
 
-// results gives the result code for each reason. Any other is DIAMETER_UNABLE_TO_COMPLY.
-var results = map[string]uint32{
-	"":                      diam.Success,
-	"repeated":              diam.Success, // it was charged long ago
-	"insufficient_funds":    credit.LimitReached,
-	"too_many_sessions":     credit.ServiceDenied,
-	"too_many_reservations": credit.ServiceDenied,
-	tooManyServices:         credit.ServiceDenied,
-	grantExpired:            credit.ServiceDenied,
-	"bad_account":           credit.UserUnknown,
-	"unknown_account":       credit.UserUnknown,
-	"unknown_session":       diam.UnknownSessionID,
-	"session_closed":        diam.UnknownSessionID,
-	"unknown_service":       credit.RatingFailed,
-	ambiguousQuota:          credit.RatingFailed,
-	noUnit:                  credit.RatingFailed,
-	otherUnit:               credit.RatingFailed,
-	badUnits:                credit.RatingFailed,
+// results gives the result for each reason. Any other is Unable.
+var results = map[string]Result{
+	"":                      Success,
+	"repeated":              Success, // it was charged long ago
+	"insufficient_funds":    LimitReached,
+	"too_many_sessions":     ServiceDenied,
+	"too_many_reservations": ServiceDenied,
+	tooManyServices:         ServiceDenied,
+	grantExpired:            ServiceDenied,
+	"bad_account":           UserUnknown,
+	"unknown_account":       UserUnknown,
+	"unknown_session":       UnknownSession,
+	"session_closed":        UnknownSession,
+	"unknown_service":       RatingFailed,
+	ambiguousQuota:          RatingFailed,
+	noUnit:                  RatingFailed,
+	otherUnit:               RatingFailed,
+	badUnits:                RatingFailed,
 }
-
-func resultOf(reason string) uint32 { return cmp.Or(results[reason], diam.UnableToComply) }
 
 // shorten makes the grants of an answer of some age end before their reservations, which last twice as long as they were
 // first valid, and must outlast their reports. The least time is 1 s, since 0 would mean no limit. An event's grants are paid for, and stay.
@@ -60,39 +55,41 @@ func shorten(reply *tariff.Credit, age time.Duration) {
 }
 
 // reasonOf corrects a decline whose result would tell the peer to forget usage that may never have been charged.
-func reasonOf(r *credit.Request, ran *client.Answer) string {
+func reasonOf(r *Request, ran *client.Answer) string {
 	if ran.Reason == "repeated" && ran.Time.Before(time.Unix(int64(r.Made), 0).Add(receiptLife)) {
 		return "too_late" // So new a copy would have found its receipt.
 	}
 	return ran.Reason
 }
 
-// answerOf turns what the rules said into the answer to a request.
-func (c *call) answerOf(r *credit.Request, ran *client.Answer, reply *tariff.Credit) *credit.Answer {
-	answer := &credit.Answer{Result: resultOf(ran.Reason), Reason: ran.Reason}
+// Answer turns what the rules said into the answer to the request.
+func (c *Call) Answer(ran *client.Answer, reply *tariff.Credit) *Answer {
+	r := c.request
+	answer := &Answer{Result: results[ran.Reason], Reason: ran.Reason}
 	if r.WantsReceipt {
-		answer.Receipt = &credit.Receipt{
+		answer.Receipt = &Receipt{
 			Index: ran.Index, Version: ran.Version, Time: ran.Time, Outcome: string(ran.Outcome), Charged: reply.Charged, Balance: reply.Balance,
 		}
 	}
-	if r.Kind == credit.Event && len(reply.Grants) > 0 && reply.Grants[0].Refusal != "" { // an event is served whole or not at all
+	if r.Kind == Event && len(reply.Grants) > 0 && reply.Grants[0].Refusal != "" { // an event is served whole or not at all
 		answer.Reason = reply.Grants[0].Refusal
-		answer.Result = resultOf(answer.Reason)
+		answer.Result = results[answer.Reason]
 	}
 	switch {
-	case answer.Result == diam.Success || answer.Result == credit.LimitReached:
-		c.addGrants(answer, r, reply)
-	case answer.Result == credit.RatingFailed && len(r.Services) > 0: // the reason is that of the first which asked
-		first := slices.IndexFunc(r.Services, func(s credit.Service) bool { return s.Asks })
-		answer.Blame(r.Services[max(first, 0)].Label)
+	case answer.Result == Success || answer.Result == LimitReached:
+		c.addGrants(answer, reply)
+	case answer.Result == RatingFailed && len(r.Services) > 0: // the reason is that of the first which asked
+		first := slices.IndexFunc(r.Services, func(s Service) bool { return s.Asks })
+		answer.Blamed = []int{max(first, 0)}
 	}
 	return answer
 }
 
 // addGrants answers each service. A failure of the whole request ends the session, so a refused service fails alone wherever it has a result of its own.
-func (c *call) addGrants(answer *credit.Answer, r *credit.Request, reply *tariff.Credit) {
+func (c *Call) addGrants(answer *Answer, reply *tariff.Credit) {
+	r := c.request
 	var declined string
-	if answer.Result != diam.Success {
+	if answer.Result != Success {
 		declined = answer.Reason
 	}
 	for i, e := range c.entries {
@@ -101,21 +98,21 @@ func (c *call) addGrants(answer *credit.Answer, r *credit.Request, reply *tariff
 		if e.place != leftOut && e.place < len(reply.Grants) {
 			given = reply.Grants[e.place]
 		}
-		if given.Recounted && e.refusal == otherUnit && !hasMoney(s) && (!s.Asks || r.Kind == credit.Termination) {
+		if given.Recounted && e.refusal == otherUnit && !hasMoney(s) && (!s.Asks || r.Kind == Termination) {
 			e.refusal = ""
 		}
 		refusal := cmp.Or(e.refusal, given.Refusal, declined)
-		// A client may take 2001 with no units for leave to go on unmetered.
-		if refusal == "" && given.Units == 0 && s.Asks && r.Kind != credit.Termination {
+		// A client may take success with no units for leave to go on unmetered.
+		if refusal == "" && given.Units == 0 && s.Asks && r.Kind != Termination {
 			refusal = grantExpired
 		}
-		grant := credit.Grant{Label: s.Label, Result: resultOf(refusal)}
+		grant := Grant{Result: results[refusal], Reason: refusal}
 		if given.Units > 0 {
-			grant.Units, grant.Final = credit.Amount(given.Units, e.unit), given.Final
+			grant.Units, grant.Final = Amount(given.Units, e.unit), given.Final
 			grant.ValidFor = time.Duration(reply.ValidFor) * time.Second
 		}
-		if grant.Result == credit.RatingFailed {
-			answer.Blame(s.Label)
+		if grant.Result == RatingFailed {
+			answer.Blamed = append(answer.Blamed, i)
 		}
 		if s.Bare {
 			answer.Result = grant.Result
@@ -126,11 +123,11 @@ func (c *call) addGrants(answer *credit.Answer, r *credit.Request, reply *tariff
 }
 
 // addThresholds gives one to each grant that can be renewed. 3GPP has no place for one outside a Multiple-Services-Credit-Control.
-func (c *call) addThresholds(answer *credit.Answer, percent int64) {
+func (c *Call) addThresholds(answer *Answer, percent int64) {
 	for i := range answer.Grants {
 		g, unit := &answer.Grants[i], c.entries[i].unit
-		if renewable := g.ValidFor > 0 && !g.Final; renewable && !g.Bare {
-			g.Threshold = credit.Amount(g.Units.Of(unit)*percent/100, unit)
+		if renewable := g.ValidFor > 0 && !g.Final; renewable && !c.request.Services[i].Bare {
+			g.Threshold = Amount(g.Units.Of(unit)*percent/100, unit)
 		}
 	}
 }

@@ -1,24 +1,20 @@
-package gateway
+package charging
 
 import (
 	"testing"
 	"time"
-
-	"github.com/fiorix/go-diameter/v4/diam"
-
-	"example.com/rulebook/examples/lanterna/gy/credit"
-	"example.com/rulebook/internal/release"
 )
 
 func TestARequestBehindManyIsAnsweredAndGivesUpItsPlace(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, release.LowestServed, 0)
-	waiting := &s.gateway.admission
+	s := newSite(t)
+	waiting := &s.admission
 	waiting.limits = Limits{Pending: 4 * manyWaiting, Wait: time.Hour}
 	for range manyWaiting {
-		waiting.enter("other", credit.Update, time.Now())
+		waiting.enter("other", Update, time.Now())
 	}
-	if got := s.text(credit.Event, "s", s.Now()); got.Result != diam.Success {
+	s.Handle(text(Event, s.Now()), Peer{Connected: time.Now()}, s.hear)
+	if got := <-s.answers; got.Result != Success {
 		t.Errorf("the answer was %+v", got)
 	}
 	for waiting.pending() > manyWaiting {

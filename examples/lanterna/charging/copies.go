@@ -1,4 +1,4 @@
-package gateway
+package charging
 
 import (
 	"fmt"
@@ -8,7 +8,6 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
-	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/tariff"
 )
 
@@ -17,6 +16,8 @@ const (
 	receiptLife = 5 * time.Minute
 	// longestLife is the most that a cluster keeps a receipt for. Its grace makes up for a clock that is fast by clockSlack.
 	longestLife, clockSlack = 25 * time.Hour, 30 * time.Second
+	// mostRedated is by how many seconds a copy's date may be later than the first one's, for it to get the same answer.
+	mostRedated = 30
 )
 
 // longPast is the deadline of a command that is to find a receipt, but never run.
@@ -35,62 +36,67 @@ func eventLife(setting time.Duration) time.Duration {
 }
 
 func (x *exchange) id() client.ID {
-	prefix := "gy/"
+	form := "/"
 	if x.lightened {
-		prefix = "gy/usage/"
+		form = "/usage/"
 	}
-	return client.KeyID(prefix + strconv.FormatUint(uint64(x.request.Number), 10) + "/" + x.request.Session)
+	return client.KeyID(x.config.Program + form + strconv.FormatUint(uint64(x.request.Number), 10) + "/" + x.request.Name)
 }
 
 // chooseLife decides for how long a copy of the request is sure to find its receipt.
-func (x *exchange) chooseLife() (refusal *credit.Answer) {
+func (x *exchange) chooseLife() (refusal *Answer) {
 	x.life = receiptLife
-	if x.request.Kind == credit.Event { // which has no session to remember it
+	if x.request.Kind == Event { // which has no session to remember it
 		x.life = eventLife(x.config.KeepEvents)
 	}
-	if x.args.Made > 0 || x.request.Kind != credit.Event { // the rules judge no undated event by it
-		x.args.Kept = uint32(x.life / time.Second)
+	if x.Args.Made > 0 || x.request.Kind != Event { // the rules judge no undated event by it
+		x.Args.Kept = uint32(x.life / time.Second)
 	}
-	if x.args.Made == 0 {
+	if x.Args.Made == 0 {
 		return nil
 	}
 	// The rules count the life from the request's date, which a fast clock puts in the future.
-	ahead := max(0, time.Unix(int64(x.args.Made), 0).Sub(x.cluster.Now()))
+	ahead := max(0, time.Unix(int64(x.Args.Made), 0).Sub(x.cluster.Now()))
 	if x.life+ahead > longestLife+clockSlack {
 		x.warn("a request is dated too far ahead", fmt.Errorf("the network's clock is %v fast", ahead.Round(time.Second)))
-		return credit.RefuseDate(x.message, "the Event-Timestamp is too far in the future: correct the clock")
+		return &Answer{Result: BadDate}
 	}
 	x.life = min(x.life+ahead, longestLife)
 	return nil
 }
 
-// otherForms returns the calls that the same request becomes at a gateway with another setting for events.
+// otherForms returns the calls that an earlier copy of the request may have been: with an earlier date, or at a gateway with another setting for events.
 func (x *exchange) otherForms() (forms []*tariff.CreditRequest) {
-	if x.request.Kind != credit.Event || x.args.Kept == 0 {
-		return nil
+	for earlier := uint32(1); x.request.Redated && earlier <= mostRedated; earlier++ {
+		form := *x.Args
+		form.Made -= earlier
+		forms = append(forms, &form)
+	}
+	if x.request.Kind != Event || x.Args.Kept == 0 {
+		return forms
 	}
 	for _, life := range eventLives {
-		form := *x.args
+		form := *x.Args
 		form.Kept = uint32(life / time.Second)
-		if form.Kept != x.args.Kept {
+		if form.Kept != x.Args.Kept {
 			forms = append(forms, &form)
 		}
 	}
 	return forms
 }
 
-// lookFor tries whether the receipt that has the request's id is that of another gateway's call, and ends with reused if it is not.
-func (x *exchange) lookFor(forms []*tariff.CreditRequest, reused error) {
+// lookFor tries whether the receipt that has the request's id is that of one of these calls, and ends with the failure if it is not.
+func (x *exchange) lookFor(forms []*tariff.CreditRequest, failure error) {
 	if len(forms) == 0 {
-		x.done(client.Answer{}, reused)
+		x.done(client.Answer{}, failure)
 		return
 	}
 	x.sent = time.Now()
 	x.cluster.Go(client.Command{Method: method, Args: forms[0], ID: x.id(), Deadline: longPast, Lifetime: receiptLife}, func(ran client.Answer, err error) {
 		if hasCode(err, protocol.IDReused) || hasCode(err, protocol.DeadlinePassed) {
-			x.lookFor(forms[1:], reused)
+			x.lookFor(forms[1:], failure)
 		} else {
-			x.done(ran, err)
+			x.ran(ran, err)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package gateway
+package charging
 
 import (
 	"container/list"
@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"example.com/rulebook/examples/lanterna/gy/credit"
 )
 
 // Limits say when the gateway is too busy to take another request. New sessions and events are
@@ -40,9 +38,9 @@ type place struct {
 }
 
 // enter returns a request's place, to be given to leave, or nil if it is refused.
-func (a *admission) enter(peer string, kind credit.Kind, now time.Time) *place {
+func (a *admission) enter(peer string, kind Kind, now time.Time) *place {
 	limits := a.limits
-	if kind == credit.Initial || kind == credit.Event {
+	if kind == Initial || kind == Event {
 		limits = Limits{(limits.Pending + 1) / 2, limits.Wait / 2}
 	}
 	p := &place{peer: strings.ToLower(peer), since: now}
@@ -68,7 +66,7 @@ func (a *admission) enter(peer string, kind credit.Kind, now time.Time) *place {
 }
 
 // enterLong is enter for a long request. One takes up to eight times the memory of another, so few may wait.
-func (a *admission) enterLong(peer string, kind credit.Kind, now time.Time) *place {
+func (a *admission) enterLong(peer string, kind Kind, now time.Time) *place {
 	if a.long.Add(1) <= int64(1+a.limits.Pending/64) {
 		if p := a.enter(peer, kind, now); p != nil {
 			p.long = true

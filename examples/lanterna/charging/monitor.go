@@ -1,4 +1,4 @@
-package main
+package charging
 
 import (
 	"cmp"
@@ -10,25 +10,18 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"example.com/rulebook/examples/lanterna/gy/diameter"
-	"example.com/rulebook/examples/lanterna/gy/gateway"
 )
 
 // checkTime is how long /readyz waits for the cluster.
 const checkTime = 2 * time.Second
 
 // monitor serves metrics and health checks until the process ends. Once ctx has ended, the gateway is not ready.
-func monitor(ctx context.Context, address string, g *gateway.Gateway, server *diameter.Server) error {
+func (g *Gateway) monitor(ctx context.Context, address string) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return fmt.Errorf("--monitor: %w", err)
 	}
-	prometheus.MustRegister(g.Metrics()...)
-	prometheus.MustRegister(prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "gy_peer_connections", Help: "Open connections that have exchanged capabilities."},
-		func() float64 { return float64(server.Connected()) },
-	))
+	prometheus.MustRegister(g.metrics.collectors()...)
 	pages := http.NewServeMux()
 	pages.Handle("GET /metrics", promhttp.Handler())
 	pages.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
