@@ -136,22 +136,22 @@ func writePage(path string, result *report.Result) error {
 
 // wayFlags say how the load is sent.
 type wayFlags struct {
-	Via string `default:"go" enum:"go,http,grpc,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), as one gRPC Call each (grpc), or with usage and charges in Diameter and the rest as JSON (gy)."`
+	Via string `default:"go" enum:"go,http,grpc,gy,chf" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), as one gRPC Call each (grpc), or with usage and charges in Diameter (gy) or 5G's Nchf (chf) and the rest as JSON."`
 	// NoRetry keeps up an overload that polite callers would end. It is off because callers are told to retry.
 	// Set it to test admission control. It gains no speed. journal/http.md has a run at 1.25 times the capacity.
 	NoRetry bool `help:"With --via http, be callers that never slow down: drop a call that is refused as overloaded, and count only the waits of the others."`
 	// Lean offers more load from the same cores. Its gain over net/http was not measured by itself. It is off because real callers
 	// use clients like net/http. Set it when the load machines are the limit. See journal/http.md.
-	Lean bool `help:"With --via http or gy, use a minimal HTTP/2 client and not net/http, to offer more load from the same cores."`
+	Lean bool `help:"With --via http, gy or chf, use a minimal HTTP/2 client and not net/http, to offer more load from the same cores."`
 	// FirstTry shortens the wait at a frozen replica: at 120ms, the slowest call of one run took 178 ms, against 633 ms. It is off because
 	// a plain caller sets no such limit. Set it to play one that follows docs/api.md. See journal/http.md.
-	FirstTry time.Duration `placeholder:"TIME" help:"With --via http or gy, give up an HTTP call's first try after this long, such as 120ms, and send it to the next replica under its key."`
+	FirstTry time.Duration `placeholder:"TIME" help:"With --via http, gy or chf, give up an HTTP call's first try after this long, such as 120ms, and send it to the next replica under its key."`
 }
 
 // Validate implements kong's check of a command line.
 func (f wayFlags) Validate() error {
-	if f.NoRetry && f.Via != "http" || (f.Lean || f.FirstTry > 0) && f.Via != "http" && f.Via != "gy" {
-		return errors.New("--no-retry goes with --via http, and --lean and --first-try with --via http or gy")
+	if f.NoRetry && f.Via != "http" || (f.Lean || f.FirstTry > 0) && f.Via != "http" && !f.via(nil).ByGateway() {
+		return errors.New("--no-retry goes with --via http, and --lean and --first-try with --via http, gy or chf")
 	}
 	return nil
 }
@@ -257,7 +257,7 @@ type loadCommand struct {
 	clusterFlags
 	Share   int      `required:"" help:"Which share this is, from 0."`
 	Checker string   `required:"" placeholder:"HOST:PORT" help:"Where the checker listens."`
-	Gateway []string `placeholder:"HOST:PORT" help:"For --via gy: a Diameter gateway. Repeat it for each, starting with this site's, in the order in which to fail over."`
+	Gateway []string `placeholder:"HOST:PORT" help:"For --via gy or chf: a gateway. Repeat it for each, starting with this site's, in the order in which to fail over."`
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
@@ -266,8 +266,8 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if err := errors.Join(fileErr, configErr); err != nil {
 		return err
 	}
-	if (c.Via == "gy") != (len(c.Gateway) > 0) {
-		return errors.New("--via gy and --gateway go together")
+	if c.via(nil).ByGateway() != (len(c.Gateway) > 0) {
+		return errors.New("--gateway goes with --via gy or chf, and they need it")
 	}
 	return drill.Share{File: file, Via: c.via(map[string][]string{c.Site: c.Gateway}), Caller: config, Checker: c.Checker, Number: c.Share, Of: c.Shares}.Run(ctx)
 }

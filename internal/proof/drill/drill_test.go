@@ -100,9 +100,13 @@ func startElsewhere(t *testing.T, file *workload.File, faults bool) (*rig.Worksh
 }
 
 // Sessions go on through a price change and two rewrites, while gateways and then a whole site are lost.
-func TestFailoverThroughDiameter(t *testing.T) {
+func TestFailoverThroughDiameter(t *testing.T) { failOverThrough(t, Diameter) }
+
+func TestFailoverThroughNchf(t *testing.T) { failOverThrough(t, Nchf) }
+
+func failOverThrough(t *testing.T, protocol string) {
 	file := drilltest.Read(t, "testdata/gateways.json")
-	result, err := Run(t.Context(), Options{File: file, Via: Via{Protocol: Diameter}, Progress: t.Output()})
+	result, err := Run(t.Context(), Options{File: file, Via: Via{Protocol: protocol}, Progress: t.Output()})
 	if drilltest.MustPass(t, file, result, err); result.Declined > result.Commands/4 {
 		t.Errorf("%d of %d commands were declined, so sessions are being lost", result.Declined, result.Commands)
 	}

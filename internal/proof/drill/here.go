@@ -21,9 +21,8 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if o.Observers < 1 && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Observer }) {
 		return nil, errors.New("the workload strikes an observer: pass --observers")
 	}
-	diameter := o.Via.Protocol == Diameter
-	if !diameter && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Gateway }) {
-		return nil, errors.New("the workload strikes a Diameter gateway: pass --via gy")
+	if !o.Via.ByGateway() && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Gateway }) {
+		return nil, errors.New("the workload strikes a gateway: pass --via gy or --via chf")
 	}
 	if o.Voters == 1 && slices.ContainsFunc(o.File.Events, needsAnotherSite) {
 		return nil, errors.New("the workload strikes a follower, another site or a link, and one voter has none: pass more --voters")
@@ -49,10 +48,10 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if diameter {
-		d.sayf("Starting a Diameter gateway at each site.")
+	if o.Via.ByGateway() {
+		d.sayf("Starting a gateway at each site.")
 		onCrash := func(name string, err error) { d.violations.Addf("crash", "%s ended by itself: %v", name, err) }
-		if d.Via.Gateways, err = d.cluster.StartGateways(ctx, onCrash); err != nil {
+		if d.Via.Gateways, err = d.cluster.StartGateways(ctx, o.Via.Protocol, onCrash); err != nil {
 			d.cluster.Stop()
 			return nil, err
 		}

@@ -57,7 +57,7 @@ func runOwnShare() error {
 func divideLoad(via Via, clients, sites, cores int) (processes, threads int) {
 	coresOfSite := max(cores/sites, 1)
 	each := (coresOfSite + shareThreads - 1) / shareThreads
-	if via.Protocol == Diameter { // a site's clients share their sessions
+	if via.ByGateway() { // a site's clients share their sessions
 		each = 1
 	}
 	return min(each*sites, clients), (coresOfSite + each - 1) / each

@@ -7,16 +7,18 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+
+	"example.com/rulebook/internal/cluster"
 )
 
 // gatewayConnections is a generous count of those from one site's clients to one gateway.
 const gatewayConnections = 16
 
-// StartGateways builds Lanterna's Diameter gateway, and starts one at each site.
+// StartGateways builds one of Lanterna's gateways, gy or chf, and starts one at each site.
 // It returns their addresses as each site's clients reach them, the nearest first.
-func (c *Cluster) StartGateways(ctx context.Context, onCrash func(name string, err error)) (map[string][]string, error) {
-	program := filepath.Join(c.shop.Dir, "gy")
-	if err := run(c.shop.command(ctx, "go", "build", "-buildvcs=false", "-o", program, "./examples/lanterna/gy")); err != nil {
+func (c *Cluster) StartGateways(ctx context.Context, kind string, onCrash func(name string, err error)) (map[string][]string, error) {
+	program := filepath.Join(c.shop.Dir, kind)
+	if err := run(c.shop.command(ctx, "go", "build", "-buildvcs=false", "-o", program, "./examples/lanterna/"+kind)); err != nil {
 		return nil, err
 	}
 	sites := slices.Sorted(maps.Keys(c.Callers))
@@ -28,7 +30,12 @@ func (c *Cluster) StartGateways(ctx context.Context, onCrash func(name string, e
 	for i, site := range sites {
 		name := "gateway-" + site
 		dir, listen := filepath.Join(c.shop.Dir, name), fmt.Sprint("127.0.0.1:", ports[i])
-		g := c.newReplica(name, site, c.shop.Program(dir, program, "--credentials", c.CallerFolder(site), "--site", site, "--listen", listen), onCrash)
+		own := c.CallerFolder(site)
+		args := []string{program, "--credentials", own, "--site", site, "--listen", listen}
+		if kind == "chf" { // The cluster's certificates stand in for those of a core.
+			args = append(args, "--tls-cert", filepath.Join(own, cluster.CertificateFile), "--tls-key", filepath.Join(own, cluster.KeyFile), "--tls-ca", filepath.Join(own, cluster.AuthorityFile))
+		}
+		g := c.newReplica(name, site, c.shop.Program(dir, args...), onCrash)
 		g.gateway, listens[g] = true, listen
 		if err := g.start(); err != nil {
 			return nil, err

@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"time"
 
+	"golang.org/x/net/http2/hpack"
+
 	"example.com/rulebook/api"
 )
 
@@ -26,6 +28,7 @@ type exchange struct {
 	ctx       context.Context
 	deadline  time.Time
 	path, key string
+	fields    []hpack.HeaderField // more headers, on a lean connection
 	body      []byte
 	command   *api.Command // in place of the path and the body, in gRPC
 	done      func(response, error)
@@ -34,6 +37,7 @@ type exchange struct {
 type response struct {
 	status     int
 	retryAfter string
+	fields     []hpack.HeaderField // on a lean connection
 	body       []byte
 	answer     *api.Answer // in place of the rest, in gRPC
 }

@@ -13,7 +13,7 @@ import (
 
 func await(ctx context.Context, conn connection, path, key string, body []byte) (got response, err error) {
 	ended := make(chan struct{})
-	conn.start(&exchange{ctx, time.Now().Add(time.Hour), path, key, body, nil, func(r response, failure error) {
+	conn.start(&exchange{ctx, time.Now().Add(time.Hour), path, key, nil, body, nil, func(r response, failure error) {
 		got, err = r, failure
 		close(ended)
 	}})

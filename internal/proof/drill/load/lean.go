@@ -73,6 +73,30 @@ func dialLean(ctx context.Context, address string, config *tls.Config) (connecti
 	return c, nil
 }
 
+// A Poster is a lean connection to another server than a replica.
+type Poster struct{ *leanConnection }
+
+// DialPoster opens one.
+func DialPoster(ctx context.Context, address string, config *tls.Config) (Poster, error) {
+	c, err := dialLean(ctx, address, config)
+	if err != nil {
+		return Poster{}, err
+	}
+	return Poster{c.(*leanConnection)}, nil
+}
+
+// Post never blocks. It calls done on the connection's reader, unless no response comes in time. With no body, it gets.
+func (p Poster) Post(path string, header []hpack.HeaderField, body []byte, within time.Duration, done func(status int, header []hpack.HeaderField, body []byte)) {
+	p.start(&exchange{ctx: context.Background(), deadline: time.Now().Add(within), path: path, fields: header, body: body, done: func(got response, err error) {
+		if err == nil {
+			done(got.status, got.fields, got.body)
+		}
+	}})
+}
+
+// Ended is closed when the connection has.
+func (p Poster) Ended() <-chan struct{} { return p.life.Done() }
+
 func (c *leanConnection) Err() error { return context.Cause(c.life) }
 
 func (c *leanConnection) Close() error {
@@ -119,12 +143,15 @@ func (c *leanConnection) writeRequest(s *leanStream) {
 	}
 	c.block.Reset()
 	for _, field := range [...]hpack.HeaderField{
-		{Name: ":method", Value: method}, {Name: ":scheme", Value: "https"}, {Name: ":authority", Value: c.address}, {Name: ":path", Value: s.path},
+		{Name: ":method", Value: method}, {Name: ":scheme", Value: "https"}, {Name: ":authority", Value: c.address}, {Name: ":path", Value: s.path, Sensitive: s.fields != nil},
 		{Name: "content-type", Value: "application/json"}, {Name: "idempotency-key", Value: s.key, Sensitive: true},
 	} {
 		if field.Value != "" {
 			c.headers.WriteField(field)
 		}
+	}
+	for _, field := range s.fields {
+		c.headers.WriteField(field)
 	}
 	c.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.block.Bytes(), EndHeaders: true})
 	c.frames.WriteData(id, true, s.body)
@@ -223,7 +250,8 @@ func (c *leanConnection) hear(frame http2.Frame) *leanStream {
 	switch f := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		s.got.status, s.err = strconv.Atoi(f.PseudoValue("status"))
-		for _, field := range f.RegularFields() {
+		s.got.fields = f.RegularFields()
+		for _, field := range s.got.fields {
 			if field.Name == "retry-after" {
 				s.got.retryAfter = field.Value
 			}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/examples/lanterna/gy/credit"
-	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/workload"
@@ -35,9 +33,24 @@ const (
 	startTime = 2 * time.Minute
 )
 
+// A conn is a connection to a gateway. Whatever its protocol, requests and answers have Diameter's form.
+type conn interface {
+	// send never blocks.
+	send(c *call)
+	// run passes on the answers until the connection ends.
+	run(receive func(id uint32, answer *credit.Answer))
+	close()
+	// busy is the code with which the gateway says that it is too busy.
+	busy() string
+}
+
+// A dialer opens a conn.
+type dialer func(ctx context.Context, address string) (conn, error)
+
 // A link holds a connection to each gateway, and sends over the first that is up.
-// When a connection ends, its requests go to the next, with the T flag.
+// When a connection ends, its requests go to the next, marked as copies.
 type link struct {
+	open   dialer
 	people workload.Population
 	method *client.Method
 
@@ -48,8 +61,8 @@ type link struct {
 	beginning bool    // a goroutine is seeing to them
 
 	mu     sync.Mutex
-	conns  []*diameter.Conn // by preference; nil while a gateway is out of reach
-	calls  map[uint32]*call // by hop-by-hop id
+	conns  []conn           // by preference; nil while a gateway is out of reach
+	calls  map[uint32]*call // by id
 	lastID uint32
 	closed bool
 }
@@ -63,28 +76,28 @@ type call struct {
 	began   time.Time
 	isCopy  bool
 
-	again    bool           // it may have been sent before, and so takes the T flag
-	unknown  bool           // an earlier attempt may have run
-	refusals int            // so far
-	gateway  int            // of the last attempt
-	over     *diameter.Conn // that carries the attempt in progress, if any
-	due      time.Time      // when the next attempt is
+	again    bool      // it may have been sent before, and so is marked as a copy
+	unknown  bool      // an earlier attempt may have run
+	refusals int       // so far
+	gateway  int       // of the last attempt
+	over     conn      // that carries the attempt in progress, if any
+	due      time.Time // when the next attempt is
 }
 
-func newLink(people workload.Population, method *client.Method, name uint32) *link {
-	return &link{people: people, method: method, calls: map[uint32]*call{}, sessions: NewSessions(uint32(name))}
+func newLink(open dialer, people workload.Population, method *client.Method, name uint32) *link {
+	return &link{open: open, people: people, method: method, calls: map[uint32]*call{}, sessions: NewSessions(uint32(name))}
 }
 
 // connect returns once every gateway is up, and keeps them so until ctx ends.
 func (l *link) connect(ctx context.Context, addresses []string) error {
 	if len(addresses) == 0 {
-		return errors.New("there is no Diameter gateway to send to: name them with --gateway")
+		return errors.New("there is no gateway to send to: name them with --gateway")
 	}
-	l.conns = make([]*diameter.Conn, len(addresses))
+	l.conns = make([]conn, len(addresses))
 	starting, cancel := context.WithTimeout(ctx, startTime)
 	defer cancel()
 	for i, address := range addresses {
-		conn, err := dial(starting, address)
+		conn, err := l.dial(starting, address)
 		if err != nil {
 			return fmt.Errorf("the gateway at %s: %w", address, err)
 		}
@@ -96,13 +109,11 @@ func (l *link) connect(ctx context.Context, addresses []string) error {
 }
 
 // dial tries until ctx ends, and then returns the last failure that was the gateway's own.
-func dial(ctx context.Context, address string) (conn *diameter.Conn, last error) {
+func (l *link) dial(ctx context.Context, address string) (_ conn, last error) {
 	for {
-		socket, err := (&net.Dialer{Timeout: answerTime}).DialContext(ctx, "tcp", address)
+		conn, err := l.open(ctx, address)
 		if err == nil {
-			if conn, err = diameter.Open(ctx, socket, Node, watchdog); err == nil {
-				return conn, nil
-			}
+			return conn, nil
 		}
 		if clock.Wait(ctx, tick) != nil {
 			return nil, cmp.Or(last, err)
@@ -112,19 +123,19 @@ func dial(ctx context.Context, address string) (conn *diameter.Conn, last error)
 }
 
 // keep serves a gateway's connection, and replaces it whenever it ends.
-func (l *link) keep(ctx context.Context, gateway int, address string, conn *diameter.Conn) {
+func (l *link) keep(ctx context.Context, gateway int, address string, conn conn) {
 	for conn != nil {
-		stop := context.AfterFunc(ctx, conn.Close)
-		conn.Run(func(m *diameter.Message) { l.receive(conn, m) })
+		stop := context.AfterFunc(ctx, conn.close)
+		conn.run(func(id uint32, answer *credit.Answer) { l.receive(conn, id, answer) })
 		stop()
 		l.set(gateway, nil)
-		conn, _ = dial(ctx, address) // which fails only when ctx ends
+		conn, _ = l.dial(ctx, address) // which fails only when ctx ends
 		l.set(gateway, conn)
 	}
 }
 
 // set changes a gateway's connection, and moves the requests that were on the old one.
-func (l *link) set(gateway int, conn *diameter.Conn) {
+func (l *link) set(gateway int, conn conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.conns[gateway]
@@ -163,13 +174,8 @@ func (l *link) attempt(c *call, from int) {
 	if c.over, c.due = l.conns[c.gateway], time.Now(); c.over == nil {
 		return
 	}
-	m := c.request.Message(Node)
-	m.Header.HopByHopID, m.Header.EndToEndID = c.id, c.id
-	if c.again {
-		m.Header.CommandFlags |= diam.RetransmittedFlag
-	}
+	c.over.send(c)
 	c.again, c.due = true, c.due.Add(answerTime)
-	c.over.Send(m)
 }
 
 // send numbers and dates a report or a charge, and sends it. Numbers leave in order.
@@ -231,15 +237,14 @@ func (l *link) begin(c *call) {
 	}
 }
 
-func (l *link) receive(from *diameter.Conn, m *diameter.Message) {
-	answer := credit.ReadAnswer(m)
-	if c := l.settle(from, m.Header.HopByHopID, &answer); c != nil {
-		c.done(resultOf(c.request, &answer, l.method))
+func (l *link) receive(from conn, id uint32, answer *credit.Answer) {
+	if c := l.settle(from, id, answer); c != nil {
+		c.done(resultOf(c.request, answer, l.method))
 	}
 }
 
 // settle returns the call that an answer ends, if it ends one. Any attempt's answer will do.
-func (l *link) settle(from *diameter.Conn, id uint32, answer *credit.Answer) *call {
+func (l *link) settle(from conn, id uint32, answer *credit.Answer) *call {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c, result := l.calls[id], answer.Result
@@ -247,7 +252,7 @@ func (l *link) settle(from *diameter.Conn, id uint32, answer *credit.Answer) *ca
 	case c == nil:
 		return nil
 	case result == diam.TooBusy:
-		if c.Refused("3004"); c.over == from {
+		if c.Refused(from.busy()); c.over == from {
 			c.refusals++
 			c.over, c.due = nil, time.Now().Add(rand.N(tick<<min(c.refusals, 5)))
 		}

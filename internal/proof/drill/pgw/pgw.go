@@ -1,8 +1,8 @@
 // Package pgw sends a drill's usage and charges as a mobile network's packet gateways would: in
-// Diameter, to Lanterna's gateways. The other commands go over HTTP.
+// Diameter or 5G's Nchf, to Lanterna's gateways. The other commands go over HTTP.
 //
 // A workload's usage report belongs to no numbered session, so each site's sender numbers them here.
-// The history records the request that was really sent, and an answer that is rebuilt from its AVPs.
+// The history records the request that was really sent, and an answer that is rebuilt from the gateway's.
 package pgw
 
 import (
@@ -19,8 +19,10 @@ import (
 // linksPerSite is how many connections a site's clients share to each gateway. A real network has few.
 const linksPerSite = 4
 
-// Way is the way through Diameter.
+// Way is the way through gateways.
 type Way struct {
+	// Nchf says that they are 5G's, and not Diameter's.
+	Nchf bool
 	// People must be the workload's.
 	People workload.Population
 	// Gateways lists, for each site, the addresses that its clients use, in order of preference.
@@ -59,9 +61,13 @@ func (w *Way) connectSite(ctx context.Context, number int, config client.Config)
 	if err != nil {
 		return nil, err
 	}
+	open := dialDiameter
+	if w.Nchf {
+		open = nchfDialer(config.Credentials)
+	}
 	links := make([]*link, linksPerSite)
 	for i := range links {
-		links[i] = newLink(w.People, method, uint32(number*linksPerSite+i))
+		links[i] = newLink(open, w.People, method, uint32(number*linksPerSite+i))
 		if err := links[i].connect(ctx, w.Gateways[config.Site]); err != nil {
 			return nil, err
 		}
