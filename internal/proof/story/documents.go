@@ -66,9 +66,10 @@ func scriptOf(document string) string {
 			command = strings.ReplaceAll(command, ":7100", ":$P0")
 			command = strings.ReplaceAll(command, ":7101", ":$P1")
 			command = strings.ReplaceAll(command, ":3868", ":$P8")
+			command = strings.ReplaceAll(command, ":8090", ":$P8")
 			switch {
-			case strings.HasPrefix(command, "./gy "): // it keeps running too
-				fmt.Fprintf(&script, "start gy %s\nawait gy.log '^ready'\n", command)
+			case strings.HasPrefix(command, "./gy "), strings.HasPrefix(command, "./chf "): // it keeps running too
+				fmt.Fprintf(&script, "start gateway %s\nawait gateway.log '^ready'\n", command)
 			case strings.Contains(command, "rulebook dev"): // it has a terminal of its own
 				fmt.Fprintf(&script, "start dev %s --port $P0\nawait dev.log '^ready(.*\\n){4}'\n", command)
 			case strings.HasPrefix(command, "rulebook archive "):
@@ -90,7 +91,7 @@ func scriptOf(document string) string {
 
 var (
 	// What differs from run to run: in an answer, and in a line for people.
-	varyingJSON = regexp.MustCompile(`"(index|history|time)":[^,]*|@[0-9a-f]{8}(/[0-9a-f]{12})?"`)
+	varyingJSON = regexp.MustCompile(`"(index|history|time|invocationTimeStamp)":[^,]*|@[0-9a-f]{8}(/[0-9a-f]{12})?"`)
 	varyingText = regexp.MustCompile(`(?i)(version )?\b[0-9a-f]*[0-9][0-9a-f,.:-]*|\b[a-f]{8}\b`)
 )
 

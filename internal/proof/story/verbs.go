@@ -9,11 +9,13 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -320,7 +322,11 @@ func curl(ts *testscript.TestScript, negated bool, args []string) {
 		return nil
 	})
 	authority, certificate, key := flags.String("cacert", "", ""), flags.String("cert", "", ""), flags.String("key", "", "")
+	http2, showHeaders := flags.Bool("http2-prior-knowledge", false, ""), flags.Bool("i", false, "")
 	ts.Check(flags.Parse(args[1:]))
+	if file, named := strings.CutPrefix(*data, "@"); named {
+		*data = ts.ReadFile(file)
+	}
 
 	url, method := args[0], http.MethodGet
 	if !strings.Contains(url, "://") {
@@ -341,7 +347,12 @@ func curl(ts *testscript.TestScript, negated bool, args []string) {
 		ts.Check(err)
 		security.Certificates = []tls.Certificate{pair}
 	}
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: security, DisableKeepAlives: true}, Timeout: Patience}
+	transport := &http.Transport{TLSClientConfig: security, DisableKeepAlives: true}
+	if *http2 {
+		transport.Protocols = new(http.Protocols)
+		transport.Protocols.SetUnencryptedHTTP2(true)
+	}
+	client := http.Client{Transport: transport, Timeout: Patience}
 	response, err := client.Do(request)
 	if (err != nil) != negated {
 		ts.Fatalf("curl ended with %v", err)
@@ -349,6 +360,12 @@ func curl(ts *testscript.TestScript, negated bool, args []string) {
 	if err == nil {
 		defer response.Body.Close()
 		fmt.Fprintln(ts.Stderr(), response.StatusCode)
+		if *showHeaders {
+			fmt.Fprintln(ts.Stdout(), strings.TrimSuffix(response.Proto, ".0"), response.StatusCode)
+			for _, name := range slices.Sorted(maps.Keys(response.Header)) {
+				fmt.Fprintf(ts.Stdout(), "%s: %s\n", strings.ToLower(name), response.Header.Get(name))
+			}
+		}
 		_, err = io.Copy(ts.Stdout(), response.Body)
 		ts.Check(err)
 	}
