@@ -21,6 +21,14 @@ builds:
     id: gy
     binary: gy
     main: ./examples/lanterna/gy
+  - <<: *program
+    id: ccr
+    binary: ccr
+    main: ./examples/lanterna/gy/ccr
+  - <<: *program
+    id: chf
+    binary: chf
+    main: ./examples/lanterna/chf
 
 archives:
   - name_template: "rulebook_{{ .Version }}_{{ .Os }}_{{ .Arch }}"

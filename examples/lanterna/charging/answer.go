@@ -101,6 +101,9 @@ func (c *Call) addGrants(answer *Answer, reply *tariff.Credit) {
 		if given.Recounted && e.refusal == otherUnit && !hasMoney(s) && (!s.Asks || r.Kind == Termination) {
 			e.refusal = ""
 		}
+		if e.refusal == tooManyServices && given.Refusal != "" { // which means that its usage was not charged either
+			e.refusal = ""
+		}
 		refusal := cmp.Or(e.refusal, given.Refusal, declined)
 		// A client may take success with no units for leave to go on unmetered.
 		if refusal == "" && given.Units == 0 && s.Asks && r.Kind != Termination {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -143,6 +144,9 @@ func TestUsageThatIsNotChargedIsNoSuccess(t *testing.T) {
 		t.Errorf("the update blamed %v, and the release %v", update.InvocationResult.Error.Invalid, release.Invalid)
 	}
 	s.paid(2, 0)
+
+	long := append(slices.Repeat([]object{{"ratingGroup": 5}}, 300), octets(9e11, 1e6))
+	s.post(s.post(nchf.Path, s.request(0), "201").session+"/update", s.request(1, long...), "200"+strings.Repeat(" SUCCESS", 300)+" RATING_FAILED")
 }
 
 func TestContainersAddUp(t *testing.T) {
