@@ -63,8 +63,6 @@ type Gateway struct {
 	config    Config
 	cluster   *client.Client
 	admission admission
-	spread    []*client.Client
-	ballast   []byte
 	metrics   *metrics
 	complain  rate.Sometimes
 	stalls    *stall.Watch
@@ -213,11 +211,7 @@ func (x *exchange) send() {
 		now := x.cluster.Now()
 		command.Deadline = now.Add(min(0, x.firstSent.Add(resendFor).Sub(now)) + protocol.ArrivalWait)
 	}
-	via := x.cluster
-	if len(x.spread) > 0 {
-		via = x.spread[x.request.Session%uint64(len(x.spread))]
-	}
-	via.Go(command, func(ran client.Answer, err error) {
+	x.cluster.Go(command, func(ran client.Answer, err error) {
 		if hasCode(err, protocol.IDReused) {
 			x.lookFor(x.otherForms(), err)
 		} else {

@@ -84,19 +84,6 @@ func (o *Options) Run(program string, serve func(context.Context, *Gateway, *slo
 		Program: program, Terms: terms, NewTerms: o.NewTerms, Limits: Limits{Pending: o.MaxPending, Wait: o.MaxWait},
 		KeepEvents: o.KeepEvents, Threshold: o.QuotaThreshold, Log: stderr.Logger,
 	})
-	if os.Getenv("E_SPREAD") != "" {
-		for _, r := range cluster.Replicas() {
-			if r.Site == o.Site {
-				config, _ := client.Load(o.Credentials)
-				config.Replicas, config.Pinned, config.Site, config.Timeout = []client.Replica{r}, true, o.Site, o.Timeout
-				c, _ := client.New(config)
-				g.spread = append(g.spread, c)
-			}
-		}
-	}
-	if os.Getenv("E_BALLAST") != "" {
-		g.ballast = make([]byte, 64<<20)
-	}
 	if o.Monitor != "" {
 		if err := g.monitor(ctx, o.Monitor); err != nil {
 			return err

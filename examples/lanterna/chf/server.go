@@ -12,7 +12,6 @@ import (
 	"mime"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -56,10 +55,6 @@ type server struct {
 
 // serve returns once ctx has ended, and every connection has had its answers.
 func (s *server) serve(ctx context.Context, listener net.Listener) {
-	if os.Getenv("E_NETHTTP") != "" {
-		s.serveStandard(listener)
-		return
-	}
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -249,28 +244,4 @@ func receiptOf(a *charging.Answer) string {
 		out = strconv.AppendQuoteToASCII(append(out, " reason="...), a.Reason)
 	}
 	return string(out)
-}
-
-// serveStandard serves with net/http, to measure what that costs.
-func (s *server) serveStandard(listener net.Listener) {
-	c := &connection{server: s, peer: charging.Peer{Connected: time.Now()}}
-	standard := http.Server{TLSConfig: s.tls, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: limits.MaxRequests}}
-	standard.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		x := &exchange{connection: c, http: &h2.Request{Message: h2.Message{Authority: r.Host}}, arrived: time.Now()}
-		if x.request, x.problem = nchf.Read(r.URL.Path, body); x.problem == nil {
-			answers := make(chan *charging.Answer, 1)
-			x.request.WantsReceipt = true
-			s.core.Handle(&x.request.Request, c.peer, func(a *charging.Answer) { answers <- a })
-			x.answer = <-answers
-			x.problem = x.request.ProblemOf(x.answer)
-		}
-		out := x.Respond(make([]byte, 0, 1024))
-		for _, field := range out.Header {
-			w.Header().Set(field.Name, field.Value)
-		}
-		w.WriteHeader(out.Status)
-		w.Write(out.Body)
-	})
-	standard.ServeTLS(listener, "", "")
 }
