@@ -1,0 +1,81 @@
+# The 5G gateway
+
+**The problem.** A 5G core charges through Nchf_ConvergedCharging, and not Diameter. A toy of 86 lines had already charged through Lanterna's unchanged rules. What it lacked was all that makes a charge safe: knowing a copy, at another gateway, after the first has died.
+
+The rules did not change. Package `charging` now holds the rating, admission, copies and flags that were `gy`'s, and each gateway only translates. `gy`'s commands and ids are the same as before, so it still runs beside release 1.4.0's.
+
+## A session's name
+
+In Diameter the client names the session. In Nchf the server does, and two gateways with no state must give a copied create the same name. So the name comes from the request.
+
+| Name a create or an event by | Verdict |
+|---|---|
+| A random number | A copy of an event pays twice |
+| Its charging identifier | It survives a copy with a new time. But the member is optional, and free5GC's counts from 1 again after a restart, so a new session would be refused as an old one |
+| All that it says, with its time | It always exists. But a sender may give a copy a new time, which would pay twice |
+| All that it says without its time, and with it only if that name is taken | It serves everyone, with two ids for one request. But when the first id's receipt expires, a copy of the second request runs under the first, and a very busy account may have forgotten it. Not built |
+
+**We use the identifier where a request charges something and has one, and otherwise all that it says.** A create that charges nothing can safely open a second session.
+That leaves an event with no identifier that is marked as a copy, and finds no receipt. Its first was either lost or had another time. Charging it could pay twice, so it is refused.
+
+The reference also holds the subscriber, the service and the country. An update may leave out the phone number, and before v6 the rules cannot find an account without it.
+
+## When the SMF never sets the sequence number
+
+free5GC's SMF sends 0 in every request, and the rules then decline all but the create as `number_reused`. We read its source for the rest: it takes a fresh time in nanoseconds for each request, never sends one again, and forgets a report once it is sent.
+
+| Option | Verdict |
+|---|---|
+| Refuse such updates | Safe, and all of that core's traffic is free, since its SMF only logs the error |
+| Take the next number, in the gateway or the rules | A copy gets a new number, and pays twice |
+| A hash of the request | Numbers would not rise. The rules would take half of the updates for overtaken ones, and refuse them grants |
+| **The session's age in milliseconds, by the SMF's clock** | Numbers rise, and a copy has the same one at any gateway |
+
+Two things keep that from reporting a success falsely. The time's nanoseconds go into an argument that the rules ignore, so a second request in one millisecond cannot get the first's receipt, and is refused.
+And a request that is marked as a copy only looks for a receipt, since a new time would give it a new number. The price is that the rules see skipped numbers, and hold the rest of a grant for them until the next request.
+
+Three more traps came from that source, and from 3GPP's definition:
+
+- The SMF enforces a quota only if the answer has the trigger `QUOTA_EXHAUSTED`, even when it grants nothing. So every entry that asks gets one.
+- One edition of the definition spells `UsedUnitContainer` with a capital. A reader that minds case would skip the usage, and answer 200. Ours matches either.
+- A release's 204 has no body in which one entry could fail. So a release with usage that was not charged gets 400, with a list.
+
+## What a request costs the gateway
+
+One voter and one gateway shared six busy cores with the drill, at 20,000 commands a second, of which 89% went through the gateway. The three took turns.
+
+| | The gateway's cores | Median wait |
+|---|--:|--:|
+| Nchf, on the replica's own HTTP/2 server | 1.15, 1.14, 1.27 | 25, 70, 21 ms |
+| Nchf, on net/http (the commit "Try serving the 5G gateway with net/http") | 1.84, 1.68 | 2.8 and 4.8 s: it fell behind |
+| Diameter, without TLS | 0.80, 0.86 | 36, 21 ms |
+
+## The waits
+
+The target is a rewrite's worst window within 10 ms of the Go client's. We suspected that a gateway's one connection pays the gap that replicas ask of each client, and that spreading it over the site's voters would help.
+The commit "Try gateways that ignore the gap, spread over their site's voters, or collect less often" has a switch for each idea.
+
+These are single runs on a separate machine of 32 cores, with seven voters, 2 million accounts and 60,000 commands a second. **Its host was starved for most of them,** so most floors are far above the usual 26 ms. Each row has its run's best and worst window.
+
+| Way in | Best write p99, and its floor | Worst, and its floor | Replicas' cores |
+|---|--:|--:|--:|
+| Go client | 67, 32 | 1,794, 81 | 13.2 |
+| `http --lean` | 108, 45 | 140, 48 | 14.8 |
+| `http` | 9,077, 40 | 16,253, 43 | 12.5 |
+| `gy --lean` | 39, 26 | 170, 42 | 15.4 |
+| The same, with no gap | 369, 58 | 915, 76 | 13.8 |
+| The same, spread over the voters | 41, 27 | 220, 50 | 15.8 |
+| The same, with rarer collections | 150, 43 | 329, 44 | 15.0 |
+| `gy`, with no gap and rarer collections | 76, 33 | 247, 44 | 15.6 |
+| `chf --lean` | 342, 47 | 2,892, 62 | 13.6 |
+| The same, with all three | 50, 28 | 87, 30 | 15.5 |
+| `chf` | 69, 28 | 684, 47 | 14.3 |
+
+**That does not show the target to be met, and the few calm windows miss it.** They do tell against the suspicion:
+
+- In the calm window of `gy --lean`, the replicas' own stages added up to a mean of 21.9 ms, and the run's median wait was 23.4. That leaves little for a gap, or for the gateway.
+- Reads go over HTTP, past the gateway, and had nearly the same tail in that window: 36.5 ms against 38.7.
+- Spreading gave 41 ms over a floor of 27, which is no better.
+
+What differs is the work. Executing took a mean of 2.1 to 2.8 ms there, where the Go client's runs on a calm host have about 1.2, and the replicas used 15.4 cores against about 11.7.
+`credit_control` is [dearer than the calls that it replaces](what-diameter-costs.md), most of all on busy accounts, whose calls cannot run in parallel. So we kept none of the three ideas.
