@@ -140,6 +140,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [One way in](one-way-in.md): one path and one tree of shares for every call, and overload with short timeouts.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
+- [The 5G gateway](the-5g-gateway.md): naming a session with no state, an SMF that never numbers its requests, and where the gateways' waits come from.
 - [What Diameter costs](what-diameter-costs.md): traces as bytes, and two wastes in the gateway.
 - [Gateways compare their terms](gateways-compare-terms.md): how settings that decide a price are kept alike.
 - [Diameter in its wire form](diameter-wire-form.md): messages are read and written in place.

@@ -29,7 +29,7 @@ var layers = []string{
 	"internal/archive/store", "internal/archive", "internal/export", "internal/mirror", "internal/importer", "internal/rerate",
 	"internal/clients", "internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
 	"examples", "workloads", "internal/proof/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/changing", "cmd/rulebook/archiving",
-	"cmd/rulebook/exporting", "cmd/rulebook/pacing", "cmd/rulebook/overriding", "cmd/rulebook/rehearsing", "cmd/rulebook/moving", "cmd/rulebook/starting", "cmd/rulebook/operating", "cmd/rulebook/long", "examples/lanterna/gy",
+	"cmd/rulebook/exporting", "cmd/rulebook/pacing", "cmd/rulebook/overriding", "cmd/rulebook/rehearsing", "cmd/rulebook/moving", "cmd/rulebook/starting", "cmd/rulebook/operating", "cmd/rulebook/long", "examples/lanterna/gy", "examples/lanterna/chf",
 	"internal/proof/levels", "internal/proof/replay", "internal/proof/audit/steps", "internal/proof/sim", "internal/proof/rig", "internal/proof/drill", "internal/proof/trials", "cmd/drill",
 	"internal/proof/audit", "internal/proof/compare", "internal/proof/spec", "packaging",
 	"internal/proof/lint",
