@@ -178,6 +178,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The window in which an upgrade begins](the-first-window.md): four causes of the worst window, and a faster price change.
 - [The sweep's pace](the-sweeps-pace.md): a usual pace, and why following the wait in proportion lost.
 - [What callers leave](what-callers-leave.md): a sweep paced by the longest waits, a gap only while answers queue, early collections that lost, and a target still missed.
+- [What a rewrite adds to the waits](what-a-rewrite-adds.md): with one voter it is not the sweep; a pace that ignores noise, and counts what calls convert.
 - [Takeovers, fewer workers and rarer snapshots, measured together](release-1.5.0-against-1.4.0.md): against release 1.4.0, and the targets that are still missed.
 - [Where the time goes, at full size](where-the-time-goes.md): a call's wait, a voter's time and the rewrite's phases on seven machines, beside their limits.
 - [Why the ledger is not divided](one-log.md): many logs with calls across them were designed, prototyped and attacked, and not built.
