@@ -31,7 +31,8 @@ free5GC's SMF sends 0 in every request, and the rules then decline all but the c
 | A hash of the request | Numbers would not rise. The rules would take half of the updates for overtaken ones, and refuse them grants |
 | **The session's age in milliseconds, by the SMF's clock** | Numbers rise, and a copy has the same one at any gateway |
 
-Two things keep that from reporting a success falsely. The time's nanoseconds go into an argument that the rules ignore, so a second request in one millisecond cannot get the first's receipt, and is refused.
+Two things keep that from reporting a success falsely. A hash of the request goes into an argument that the rules ignore, so a second request in one millisecond cannot get the first's receipt, and is refused.
+At first that argument had only the time's nanoseconds. With a clock of whole seconds, a second report of the same amount then got the first one's 200, and was not charged.
 And a request that is marked as a copy only looks for a receipt, since a new time would give it a new number. The price is that the rules see skipped numbers, and hold the rest of a grant for them until the next request.
 
 Three more traps came from that source, and from 3GPP's definition:

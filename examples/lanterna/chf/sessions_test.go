@@ -132,6 +132,24 @@ func TestAnSMFThatNeverNumbersItsRequestsPaysForEachOnce(t *testing.T) {
 	s.paid(83, 0)
 }
 
+func TestEqualReportsOfOneSecondAreNotTakenForCopies(t *testing.T) {
+	s := newSite(t, "v1", plenty)
+	report := func(number, container int) object {
+		return s.request(number, object{"ratingGroup": 1, "requestedUnit": object{}, "usedUnitContainer": []object{{"localSequenceNumber": container, "totalVolume": 1000}}})
+	}
+	unnumbered := s.open() + "/update"
+	for container := range 10 {
+		s.post(unnumbered, report(0, container/2), "200 SUCCESS 1000000")
+	}
+	s.post(unnumbered, with(report(0, 4), object{"triggers": []object{{"triggerType": "RAT_CHANGE"}}}), "400 CHARGING_FAILED")
+	s.paid(5, 0)
+
+	stuck := s.post(nchf.Path, s.request(0), "201").session + "/update"
+	s.post(stuck, report(1, 1), "200 SUCCESS 1000000")
+	s.post(stuck, report(1, 2), "400 CHARGING_FAILED")
+	s.paid(6, 0)
+}
+
 func TestUsageThatIsNotChargedIsNoSuccess(t *testing.T) {
 	s := newSite(t, "v1", plenty)
 	session := s.open()

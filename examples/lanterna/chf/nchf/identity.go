@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -52,20 +51,26 @@ func (s *reference) read(text string) bool {
 
 func (r *Request) identify(b *body, text []byte, stamp time.Time) {
 	s := &r.session
-	charges := r.Kind == charging.Event || slices.ContainsFunc(r.entries, func(e entry) bool { return e.Used.any })
-	r.Mark = uint32(stamp.Nanosecond()) // The rules see only whole seconds.
+	charges, local := r.Kind == charging.Event, uint32(0) // the highest number of a container
+	for _, e := range r.entries {
+		charges, local = charges || e.Used.any, max(local, uint32(e.Used.last))
+	}
 	switch {
 	case r.Kind == charging.Initial || r.Kind == charging.Event:
 		if id := b.chargingID(); charges && id != "" {
 			s.session = charging.SessionNumber(cmp.Or(b.Consumer.Name, b.Consumer.FQDN, b.Consumer.IPv4, b.Consumer.IPv6) + ";" + id)
 		} else {
-			s.session, r.OnlyCopy = charging.SessionNumber(canonical(text)), charges && b.Resent
+			s.session, r.OnlyCopy = hashOf(text), charges && b.Resent
 		}
-		s.created = stamp.UnixMilli()
+		s.created, r.Mark = stamp.UnixMilli(), uint32(stamp.Nanosecond()) // The rules see only whole seconds.
 	case b.Number == 0:
-		r.Number, r.OnlyCopy = numberAfter(stamp.UnixMilli()-s.created), charges && b.Resent
+		age := stamp.UnixMilli() - s.created
+		if stamp.Nanosecond() == 0 { // With so coarse a clock, the containers' numbers tell the requests of one second apart.
+			age += 1 + int64(local%999)
+		}
+		r.Number, r.Mark, r.OnlyCopy = numberAfter(age), uint32(hashOf(text)), charges && b.Resent
 	default:
-		r.Mark, r.Redated = 0, b.Resent
+		r.Mark, r.Redated = local-b.Number, b.Resent // Under a number that is used again, other containers are no copy.
 	}
 	r.Session, r.Name = s.session, strconv.FormatUint(s.session, 16)+"-"+s.number+"-"+s.imsi
 }
@@ -96,8 +101,8 @@ func numberAfter(milliseconds int64) uint32 {
 	return uint32(min(max(milliseconds, 1), math.MaxUint32))
 }
 
-// canonical returns a body that has been read, without its mark as a copy, and the same however a proxy has spaced or ordered it.
-func canonical(text []byte) string {
+// hashOf hashes a body that has been read, without its mark as a copy, and gives the same however a proxy has spaced or ordered it.
+func hashOf(text []byte) uint64 {
 	var members map[string]jsontext.Value
 	json.Unmarshal(text, &members)
 	for name := range members {
@@ -106,5 +111,5 @@ func canonical(text []byte) string {
 		}
 	}
 	text, _ = json.Marshal(members, json.Deterministic(true), jsontext.ReorderRawObjects(true))
-	return string(text)
+	return charging.SessionNumber(string(text))
 }

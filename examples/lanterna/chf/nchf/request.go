@@ -100,6 +100,7 @@ type (
 	containers struct {
 		charging.Units // their sum
 		any            bool
+		last           int64 // the localSequenceNumber of the last
 	}
 )
 
@@ -118,7 +119,7 @@ func (l *entries) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 // UnmarshalJSONFrom is called by package json.
 func (l *containers) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	return eachOf(in, func(c *counters) error {
-		l.any = true
+		l.any, l.last = true, c.Number
 		c.addTo(&l.Units)
 		return nil
 	})
@@ -151,6 +152,7 @@ type counters struct {
 	Up      *uint64 `json:"uplinkVolume"`
 	Down    *uint64 `json:"downlinkVolume"`
 	Events  *uint64 `json:"serviceSpecificUnits"`
+	Number  int64   `json:"localSequenceNumber"`
 }
 
 func (c *counters) addTo(u *charging.Units) {
