@@ -11,7 +11,10 @@ import (
 )
 
 // A request goes to net/http if it is longer than this, or if it takes this long to arrive.
-const plainBytes, plainWithin = 2 << 10, 100 * time.Millisecond
+const plainBytes, plainWithin = maxHeaderBytes, 100 * time.Millisecond
+
+// idleBytes is the room that a connection keeps between requests.
+const idleBytes = 2 << 10
 
 // serveHTTP1 answers a connection's requests for as long as they are plain calls. From the first that is not, net/http has the connection.
 func (p *port) serveHTTP1(c *conn, first []byte) {
@@ -31,18 +34,27 @@ func (s *Server) servePlainCalls(c *conn, first []byte) (unread []byte, open boo
 	defer s.servingDirectly.RUnlock()
 	defer context.AfterFunc(s.stopping, func() { c.raw.SetReadDeadline(time.Now()) })()
 	defer context.AfterFunc(s.stopped, c.cut)()
-	c.account.Hold(2 * plainBytes) // as they are read, and as they are parsed
-	defer c.account.Hold(-2 * plainBytes)
+	usual, held := make([]byte, 0, idleBytes), 0
+	moveTo := func(room []byte) {
+		holds := 2 * cap(room) // as they are read, and as they are parsed
+		c.account.Hold(holds - held)
+		unread, held = append(room, unread...), holds
+	}
+	defer func() { c.account.Hold(-held) }()
 
 	var request h2.Message
 	var due time.Time // for the rest of a request that has begun
-	for unread = append(make([]byte, 0, plainBytes), first...); ; {
+	unread = first
+	for moveTo(usual); ; {
 		switch length := h1.Parse(unread, &request); {
 		case length == 0, length > plainBytes:
 			return unread, true
 		case length > len(unread):
 			if due.IsZero() && len(unread) > 0 {
 				due = time.Now().Add(plainWithin)
+			}
+			if len(unread) == cap(unread) {
+				moveTo(make([]byte, 0, min(max(length, 2*cap(unread)), plainBytes)))
 			}
 			n, err := s.readMore(c, unread, due)
 			if unread = unread[:len(unread)+n]; n == 0 && err != nil {
@@ -57,6 +69,10 @@ func (s *Server) servePlainCalls(c *conn, first []byte) (unread []byte, open boo
 				return nil, false
 			}
 			unread, due = unread[:copy(unread, unread[length:])], time.Time{}
+			if cap(unread) > idleBytes && len(unread) <= idleBytes {
+				moveTo(usual)
+				request = h2.Message{} // whose fields may be as long
+			}
 		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 	"example.com/rulebook/internal/server/servertest"
 )
 
-// The third request is not plain, so net/http takes over with it and with all that has been read behind it.
+// Long requests need more room for a while. The chunked one is not plain, so net/http takes over with it and with all that has been read behind it.
 func TestRequestsOnOneHTTP1ConnectionRunOnceAndInOrder(t *testing.T) {
 	t.Parallel()
 	conn, err := net.Dial("tcp", servertest.Start(t, false, "a").Replicas[0].Client)
@@ -29,10 +29,13 @@ func TestRequestsOnOneHTTP1ConnectionRunOnceAndInOrder(t *testing.T) {
 	const head = "POST /v1/call/add HTTP/1.1\r\nHost: localhost\r\n"
 	plain := fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", head, len(payment), payment)
 	chunked := fmt.Sprintf("%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", head, len(payment), payment)
-	_, err = io.WriteString(conn, plain+plain+chunked+plain)
+	long := func(spaces int) string {
+		return fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s%*s", head, len(payment)+spaces, payment, spaces, "")
+	}
+	_, err = io.WriteString(conn, plain+long(2000)+long(2000)+plain+long(15_000)+plain+long(5000)+chunked+long(5000)+plain)
 	must(t, err)
 	in := bufio.NewReader(conn)
-	for balance := 1; balance <= 4; balance++ {
+	for balance := 1; balance <= 10; balance++ {
 		response, err := http.ReadResponse(in, nil)
 		must(t, err)
 		body, err := io.ReadAll(response.Body)
@@ -75,6 +78,7 @@ func TestARequestIsAnsweredAsNetHTTPWouldAnswerIt(t *testing.T) {
 		with("Origin: https://example.com"), with("Sec-Fetch-Site: cross-site"), with("Connection: close"), with("Expect: 100-continue"),
 		with("Idempotency-Key:"), with("Idempotency-Key: a\r\nIdempotency-Key:"), with("Idempotency-Lifetime: 5"), with("Content-Length: 17"),
 		with("Idempotency-Key: b\r\nIdempotency-Deadline: 2001-01-01T00:00:00Z"), with("Cookie: " + strings.Repeat("c", 3000)),
+		with("Cookie: " + strings.Repeat("c", 14_000)), with("Cookie: " + strings.Repeat("c", 25_000)),
 	}
 	for _, secure := range []bool{false, true} {
 		cluster := servertest.Start(t, secure, "a")
