@@ -163,8 +163,11 @@ func (c *Client) moveTo(l *link) {
 	if c.endSearch(); left == nil || left == l {
 		return
 	}
-	if c.followAt, c.compareAt = now, now.Add(jitter(moveEvery)); l.replica.Site == left.replica.Site {
+	c.followAt, c.compareAt = now, now.Add(jitter(moveEvery))
+	if home := c.preferred[0].Site; left.replica.Site == home && l.replica.Site == home {
 		c.returnAt = now.Add(jitter(spell)) // staying away costs nothing
+	} else if left.replica.Site == home {
+		c.returnAt = now.Add(jitter(firstReturn))
 	}
 	switch {
 	case troubled && left.requests > 0:

@@ -17,6 +17,8 @@ const (
 	mostStandbys = 3
 	// moveEvery spaces the pings with which a client looks for a better replica.
 	moveEvery = time.Second
+	// firstReturn is when it first tries to go back to a site that it has left. Most stalls are over by then, and every call from afar waits longer.
+	firstReturn = 100 * time.Millisecond
 )
 
 // standbys returns the best other replica at the current one's site, if there is

@@ -21,6 +21,8 @@ const (
 	suspicionEvery, suspicionLasts, suspicionFor = 20 * time.Millisecond, 45 * time.Millisecond, 200 * time.Millisecond
 	// neighboursWithin is how long a voter waits for its neighbours' word.
 	neighboursWithin = 2 * time.Millisecond
+	// earlyEvery spaces the offers for the next term.
+	earlyEvery = 5 * time.Millisecond
 	// Each term adds work. So nobody takes over once terms have come faster than termEvery, by more than spareTerms.
 	termEvery, spareTerms = 500 * time.Millisecond, 6
 )
@@ -50,6 +52,7 @@ type takeover struct {
 	term        uint64
 	termAt      time.Duration
 	leader      int           // of that term, if one has been heard
+	wronged     bool          // this voter led the term before, had not stood still, and has refused its heir
 	siteLostAt  time.Duration // with that leader, or 0
 	termsRepaid time.Duration // when the recent terms will have been made up for
 }
@@ -88,6 +91,7 @@ func (r *voting) keepWatch(now time.Duration) time.Duration {
 func (r *voting) followTerm(now time.Duration) {
 	t := &r.takeover
 	if term := r.raft.Term(); term != t.term {
+		t.wronged = t.leader == r.Self && term == t.term+1 && r.watch.Watching() && !r.watch.Slept(now) && !r.raft.Voted() && r.raft.Leader() == 0
 		t.term, t.termAt, t.leader, t.siteLostAt = term, now, 0, 0
 		t.termsRepaid = min(max(t.termsRepaid, now), now+spareTerms*termEvery) + termEvery
 	}
@@ -171,6 +175,9 @@ func (r *voting) consenting(now time.Duration) consensus.Set {
 // isHeir reports whether this voter should campaign now.
 func (r *voting) isHeir(now time.Duration) bool {
 	t, consenting := &r.takeover, r.consenting(now)
+	if t.wronged && t.leader == 0 && now == t.termAt { // The others have its last batches, and will refuse that heir too.
+		return t.suspicions[r.Self].Stands
+	}
 	running := r.roster.Counted().Except(r.watch.Silent())
 	// Others may be noticing at this moment too, and all would campaign: neighbours as a rule, and anyone after a failed election.
 	awaited, within := r.watch.Neighbours(), neighboursWithin
@@ -246,17 +253,39 @@ func (r *voting) siteOf(voter int) (neighbours consensus.Set) {
 	return neighbours
 }
 
-// offer sends parcels along with a vote, in any election. It returns how soon it wants to run again, or 0.
+// offer sends parcels along with a vote, in any election, or early. It returns how soon it wants to run again, or 0.
 func (r *voting) offer(now time.Duration) (wait time.Duration) {
-	candidate, term := r.raft.Awaited(), r.raft.Term()
-	if candidate == 0 || !r.serving() {
+	if !r.serving() {
+		return 0
+	}
+	to, term, gap := r.earlyHeirs(), r.raft.Term()+1, earlyEvery
+	if candidate := r.raft.Awaited(); candidate != 0 {
+		to, term, gap = consensus.SetOf(candidate), r.raft.Term(), r.plan.Gap/2
+	}
+	if to.Empty() {
 		return 0
 	}
 	head := r.applier.Head().Position
-	if head != r.raft.Position(r.raft.Last()) || head.Term >= term || consensus.EraOf(head.Term) != consensus.EraOf(term) {
+	if !r.raft.Holds(head) || head.Term >= term || consensus.EraOf(head.Term) != consensus.EraOf(term) {
 		return 0
 	}
-	return r.intake.Offer(now, r.plan.Gap/2, term, head, func(o order.Offer) { r.send(candidate, Packet{Note: &Note{Offer: &o}}) })
+	return r.intake.Offer(now, gap, term, to, head, func(o order.Offer) {
+		for voter := range to.All() {
+			r.send(voter, Packet{Note: &Note{Offer: &o}})
+		}
+	})
+}
+
+// earlyHeirs returns the leader's neighbours, if stalls are expected and one of them would win before this voter's vote had arrived.
+func (r *voting) earlyHeirs() consensus.Set {
+	leader := r.raft.Leader()
+	if !r.watch.Wary() || leader == r.Self || !r.roster.Reachable(leader) || r.applier.Head().Term != r.raft.Term() {
+		return consensus.Set{}
+	}
+	if report := r.roster.Peer(leader).Report; report.RoundTrips[r.Self] < report.MajorityTrip(r.roster.Counted())+earlyEvery {
+		return consensus.Set{}
+	}
+	return r.siteOf(leader)
 }
 
 func (r *voting) hearOffer(p Packet) {

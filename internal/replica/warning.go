@@ -8,6 +8,7 @@ import (
 
 // A voter that stands still cannot send its clients elsewhere. They keep standby connections, so the other voters warn them there.
 // Its neighbours do so first. Voters further away wait for a majority's word, since a cut link looks the same to them.
+// While stalls are common they also wait for longer than those last, since a client loses more by going to another site.
 
 type warnings struct {
 	given consensus.Set
@@ -27,7 +28,7 @@ func (r *voting) warnClients(now time.Duration) {
 	for voter := range still.Except(w.given).All() {
 		if !r.watch.Neighbours().Has(voter) {
 			agreed := r.suspecting(now, func(s *suspicion) bool { return s.Silent.Has(voter) })
-			if agreed.Len() < r.roster.Majority() || !agreed.And(r.siteOf(voter)).Empty() {
+			if r.watch.MayGoOn(voter) || agreed.Len() < r.roster.Majority() || !agreed.And(r.siteOf(voter)).Empty() {
 				continue
 			}
 		}

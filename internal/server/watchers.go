@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"time"
 )
 
 // watchers are the streams whose clients want to hear when a voter at their own site stands still.
@@ -45,7 +46,14 @@ func (w *watchers) warn(site, voter string) {
 	}
 }
 
+// movesWithin is how long a client may take to heed a warning, and send its calls again.
+const movesWithin = 25 * time.Millisecond
+
+// moving reports whether calls that arrived at some time may be such copies. Each then goes alone, since its first copy may soon answer it.
+func (st *stream) moving(arrived time.Duration) bool { return int64(arrived) < st.movesUntil.Load() }
+
 func (st *stream) warn(voter string) {
+	st.movesUntil.Store(int64(time.Since(st.began) + movesWithin))
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if !slices.Contains(st.still, voter) {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"encoding/binary"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -11,27 +13,35 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/order"
 )
 
 // callers are one voter's clients. As the Go client does, they move when their replica ends or
-// refuses, or when another warns them of it. They have no timers, so nothing else hides a stall.
+// refuses, or when another warns them of it. No timer of theirs hides a stall.
 type callers struct {
 	w        *world
 	home, at *host
 	waiting  []*call
+	until    time.Duration
 }
 
-type call struct{ dueAt, took time.Duration }
+type call struct {
+	dueAt, took time.Duration
+	command     []byte
+	first, at   *host
+}
 
 // load gives every voter's callers a command each 2 ms for a while, and returns those commands as they fall due.
 func (w *world) load(lasts time.Duration) *[]*call {
 	calls, all := new([]*call), []*callers{}
 	w.each(func(h *host) {
-		c := &callers{w: w, home: h, at: h}
+		c := &callers{w: w, home: h, at: h, until: w.now + lasts}
 		all = append(all, c)
 		for at := w.upTo(2 * time.Millisecond); at < lasts; at += 2 * time.Millisecond {
 			w.after(at, func() {
-				k := &call{dueAt: w.now}
+				ping := command.Command{Deadline: epoch.Add(w.now + lasts + 10*time.Second).UnixNano(), Body: command.Ping{}}
+				binary.LittleEndian.PutUint64(ping.ID[:], uint64(w.now)<<8|uint64(h.voter))
+				k := &call{dueAt: w.now, command: ping.Append(nil), first: c.at}
 				*calls, c.waiting = append(*calls, k), append(c.waiting, k)
 				if c.send(k); c.at.boot == nil {
 					c.moveTo(w.machines[(c.at.voter+2)%w.voters()+1])
@@ -57,20 +67,42 @@ func (c *callers) moveTo(h *host) {
 	for _, k := range c.waiting {
 		c.send(k)
 	}
+	if h.who.Site != c.home.who.Site {
+		c.tryReturning(100 * time.Millisecond)
+	}
+}
+
+// tryReturning sends new calls home again, once a ping has been answered there.
+func (c *callers) tryReturning(in time.Duration) {
+	c.w.after(in, func() {
+		if c.at.who.Site == c.home.who.Site || c.w.now > c.until {
+			return
+		}
+		if c.tryReturning(time.Second); c.home.boot != nil {
+			b := c.home.boot
+			b.on(0, func() {
+				b.replica.Submit(command.Encode(command.Ping{}), func(_ machine.Receipt, err error) {
+					if err == nil {
+						c.at = c.home
+					}
+				})
+			})
+		}
+	})
 }
 
 func (c *callers) send(k *call) {
-	b, way := c.at.boot, c.w.distance(c.home.voter, c.at.voter)
-	if b == nil {
+	b, way, moved := c.at.boot, c.w.distance(c.home.voter, c.at.voter), k.at != nil
+	if k.at = c.at; b == nil {
 		return
 	}
-	b.on(way, func() {
-		b.replica.Submit(command.Encode(command.Call{Method: "nothing"}), func(_ machine.Receipt, err error) {
-			if err == nil && k.took == 0 {
-				k.took = c.w.now + way - k.dueAt
-			}
-		})
+	bundle := order.Alone(k.command, func(_ machine.Receipt, err error) {
+		if err == nil && k.took == 0 && k.at == b.host {
+			k.took = c.w.now + way - k.dueAt
+		}
 	})
+	bundle.Moved = moved
+	b.on(way, func() { b.replica.SubmitAll(bundle) })
 }
 
 // waitsOf returns them in rising order. A command that has no answer has waited for a year.
@@ -85,25 +117,32 @@ func waitsOf(calls []*call) (waits []time.Duration) {
 }
 
 // keepStopping stops every voter independently, for a share of the time, in spells whose lengths it draws.
-func (w *world) keepStopping(until time.Duration, share float64, spell func() time.Duration) {
+func (w *world) keepStopping(until time.Duration, share float64, spell func() time.Duration) *[]stall {
+	stalls := new([]stall)
 	w.each(func(h *host) {
 		for at := time.Duration(0); at < until; {
 			lasts := spell()
 			at += time.Duration(w.rng.ExpFloat64() * float64(lasts) * (1 - share) / share)
 			if at+lasts < until {
-				w.after(at, func() { h.pausedUntil = max(h.pausedUntil, w.now+lasts) })
+				w.after(at, func() {
+					h.pausedUntil = max(h.pausedUntil, w.now+lasts)
+					*stalls = append(*stalls, stall{h, w.now, w.now + lasts, h.voter == w.lastLeader})
+				})
 			}
 			at += lasts
 		}
 	})
+	return stalls
 }
 
 func (w *world) noisySpell() time.Duration { return 10*time.Millisecond + w.upTo(70*time.Millisecond) }
 
 // underLoad plays a script in a cluster that has served for long enough to watch its leader.
-func underLoad(t *testing.T, voters int, seed uint64, script func(*story)) {
+// Its packets keep their order, since each one that overtook another would cost two round trips that no real link does.
+func underLoad(t testing.TB, voters int, seed uint64, script func(*story)) {
 	t.Helper()
 	s := newStory(t, fmt.Sprint("voters ", voters), seed)
+	s.arrivals = map[[2]int]time.Duration{}
 	err := s.open(func() {
 		s.runFor(time.Second)
 		script(s)
@@ -118,11 +157,13 @@ func underLoad(t *testing.T, voters int, seed uint64, script func(*story)) {
 
 func (s *story) elections() int { return s.stats["election"] - s.marked["election"] }
 
+var moreTellings = flag.Uint64("tellings", 0, "tell each story under load at least so many times")
+
 func tellingsOf(most uint64) uint64 {
 	if testing.Short() {
 		return 1
 	}
-	return most
+	return max(most, *moreTellings)
 }
 
 // Among five voters the leader has one neighbour, and among three it has none.
@@ -196,8 +237,19 @@ func TestNoTakeoverIsNeedless(t *testing.T) {
 			s.keepStopping(lasts, .5, func() time.Duration { return time.Duration(s.rng.ExpFloat64() * float64(6*time.Millisecond)) })
 		},
 		"execution is overloaded": func(s *story) { s.do("slow-machine all 80ms") },
+		"long turns fill the cores": func(s *story) {
+			s.each(func(h *host) { h.executesIn = 60 * time.Millisecond })
+			s.after(10*time.Millisecond, func() { s.each(func(h *host) { h.executesIn = 0 }) })
+			s.every(500*time.Millisecond, func() { s.do(fmt.Sprint("pause r1 ", s.noisySpell())) })
+		},
+		"hosts are throttled": (*story).throttle,
 		"a neighbour is starved": func(s *story) {
 			s.every(300*time.Millisecond, func() { s.do("pause r4 225ms") })
+		},
+		"one voter is starved, another stalls once, and the leader briefly": func(s *story) {
+			s.starve(s.machines[6])
+			s.after(2*time.Second, func() { s.do("pause r5 40ms") })
+			s.every(500*time.Millisecond, func() { s.do("pause r1 15ms") })
 		},
 		"a neighbour is cut off":               func(s *story) { s.do("part r4") },
 		"a neighbour does not hear the leader": func(s *story) { s.do("drop everything from r1 to r4") },
@@ -251,6 +303,58 @@ func TestAnHeirThatCannotWinIsSoonReplaced(t *testing.T) {
 	}
 }
 
+// Both voters of site C stand still for a little longer than the others wait for a report.
+func TestClientsStayAtTheirSiteThroughTheUsualStalls(t *testing.T) {
+	t.Parallel()
+	underLoad(t, 7, 0, func(s *story) {
+		calls := s.load(time.Second)
+		for _, stall := range []string{"r4 50ms", "r5 50ms", "r3 r6 100ms"} {
+			s.runFor(250 * time.Millisecond)
+			s.do("pause " + stall)
+		}
+		s.runFor(400 * time.Millisecond)
+		if slices.ContainsFunc(*calls, func(k *call) bool { return k.at.who.Site != k.first.who.Site }) {
+			t.Error("a call went to another site")
+		}
+	})
+}
+
+// The leader wakes just as its neighbours give it up, and every packet waits for a core at its receiver.
+func TestALeaderThatWakesInATakeoverLetsItsHeirWin(t *testing.T) {
+	t.Parallel()
+	for seed := range tellingsOf(4) {
+		underLoad(t, 7, seed, func(s *story) {
+			const tries, apart = 6, 700 * time.Millisecond
+			s.load(tries * apart)
+			s.waking = func() time.Duration { return s.upTo(4 * time.Millisecond) }
+			for range tries {
+				s.runFor(apart - 100*time.Millisecond)
+				s.do(fmt.Sprint("pause r", s.lastLeader, " ", 23*time.Millisecond+s.upTo(8*time.Millisecond)))
+				s.runFor(100 * time.Millisecond)
+			}
+			if takeovers := s.stats["takeover"]; takeovers == 0 || takeovers != s.elections() {
+				t.Errorf("in telling %d, %d of %d takeovers won", seed, s.elections(), takeovers)
+			}
+		})
+	}
+}
+
+func TestAMovedCallIsAnsweredFromItsFirstCopy(t *testing.T) {
+	t.Parallel()
+	underLoad(t, 7, 0, func(s *story) {
+		calls := s.load(500 * time.Millisecond)
+		s.runFor(300 * time.Millisecond)
+		stalled := s.now
+		s.do("pause r3 1s")
+		s.runFor(300 * time.Millisecond)
+		// Those had left site C. A warning takes 25 ms, and a second trip would take 20 more.
+		inFlight := slices.DeleteFunc(*calls, func(k *call) bool { return k.at == k.first || k.dueAt > stalled-2*time.Millisecond })
+		if len(inFlight) == 0 || slices.ContainsFunc(inFlight, func(k *call) bool { return k.took == 0 || k.dueAt+k.took > stalled+32*time.Millisecond }) {
+			t.Errorf("the calls that were under way took %v", waitsOf(inFlight))
+		}
+	})
+}
+
 // Each new leader is stopped soon after it has won.
 func TestTakeoversAreBounded(t *testing.T) {
 	t.Parallel()
@@ -265,6 +369,21 @@ func TestTakeoversAreBounded(t *testing.T) {
 			t.Errorf("there were %d takeovers", n)
 		}
 	})
+}
+
+// moveCall gives one of the latest writes to any replica, as a client does that has been warned.
+func (w *world) moveCall() {
+	r, b := w.requests[max(len(w.requests)-1-w.rng.IntN(4), 0)], w.anyHost().boot
+	if b == nil || r.ID == (command.ID{}) || r.Kind() != command.KindCall {
+		return
+	}
+	bundle := order.Alone(r.Append(nil), func(receipt machine.Receipt, err error) {
+		if err == nil && !receipt.Retryable {
+			w.record(r, receipt)
+		}
+	})
+	bundle.Moved = true
+	b.on(0, func() { b.replica.SubmitAll(bundle) })
 }
 
 // The usual storms are seldom busy enough for a takeover. These keep the log busy, and stop voters for moments.
@@ -282,6 +401,7 @@ func TestTakeoversInStorms(t *testing.T) {
 			w.brewStorm()
 			w.keepStriking(15*time.Millisecond, w.gamble)
 			w.keepStriking(15*time.Millisecond, w.anyCall)
+			w.keepStriking(15*time.Millisecond, w.moveCall)
 			w.keepStopping(stormLasts/2, pick(w, .03, .1), w.noisySpell)
 			w.runFor(stormLasts / 2)
 			w.calm()

@@ -39,12 +39,17 @@ byte t, u, n; /* zero between steps */
 #define Logged (executed >= 1 && logOf[follows].holds[1] || executed >= 2 && logOf[follows].holds[2] || \
 	executed >= 3 && logOf[follows].holds[3] || executed >= 4 && logOf[follows].holds[4] || executed >= LOG && logOf[follows].holds[LOG])
 
-#if defined(NO_OFFER_END)
-#define EndsAtOffer(t) true
-#elif defined(NO_OFFER_TERM)
-#define EndsAtOffer(t) (inherited[t] == offeredIndex[t])
+/* The winner looks for the parcel in what it has inherited beyond the offer's position. */
+#define Beyond(t, i) (offeredIndex[t] < i && i <= inherited[t] && logOf[t].holds[i])
+#ifdef NO_OFFER_END
+#define Found(t) false
 #else
-#define EndsAtOffer(t) (inherited[t] == offeredIndex[t] && logOf[t].term[inherited[t]] == offeredTerm[t])
+#define Found(t) (Beyond(t, 2) || Beyond(t, 3) || Beyond(t, 4) || Beyond(t, LOG))
+#endif
+#ifdef NO_OFFER_TERM
+#define TakesOffer(t) (offeredIndex[t] <= inherited[t] && !Found(t))
+#else
+#define TakesOffer(t) (offeredIndex[t] <= inherited[t] && logOf[t].term[offeredIndex[t]] == offeredTerm[t] && !Found(t))
 #endif
 
 inline append(to, what) {
@@ -82,7 +87,7 @@ active proctype cluster() {
 				fi;
 				skip
 			}
-		:: led[t] && !taken[t] && logOf[t].length < LOG && (sent[t] || offeredIndex[t] != 0 && EndsAtOffer(t)) ->
+		:: led[t] && !taken[t] && logOf[t].length < LOG && (sent[t] || offeredIndex[t] != 0 && TakesOffer(t)) ->
 			d_step { taken[t] = true; append(t, PARCEL); skip }
 		:: led[t] ->
 			n = 1; pick(n, logOf[t].length);
@@ -98,7 +103,7 @@ active proctype cluster() {
 		   (sentTo == 0 || sentTo == t || reviewed == t)
 #endif
 		   -> sent[t] = true; sentTo = t
-		:: t > HeadTerm && t > sentTo && offeredIndex[t] == 0 && !Logged ->
+		:: t > HeadTerm && t > sentTo && !Logged -> /* even while an earlier term goes on, and more than once */
 			d_step {
 				offeredTerm[t] = HeadTerm; offeredIndex[t] = executed;
 #if defined(NO_OFFER_REVIEW)

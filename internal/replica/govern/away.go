@@ -5,12 +5,12 @@ import "slices"
 // A voter that is short of processor time hears the others late or not at all, and the leader worst, which sends it most.
 // That looks like a bad link, but no other leader would do better. So it counts against that voter alone.
 
-// starvedShare is how much more of its time a starved voter stands still, beyond twice what most do.
-const starvedShare = 0.2
+// StarvedShare is how much more of its time a starved voter stands still, beyond twice what most do.
+const StarvedShare = 0.2
 
 // starved reports whether a voter's host leaves it far less time than the others have.
 func (c *Cluster) starved(v *Voter) bool {
-	return v.Stood > starvedShare && v.Stood > starvedShare+2*c.usual(func(v *Voter) float64 { return v.Stood })
+	return v.Stood > StarvedShare && v.Stood > StarvedShare+2*c.usual(func(v *Voter) float64 { return v.Stood })
 }
 
 // away reports whether the others should go on as if a voter were not there.

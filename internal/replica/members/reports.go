@@ -1,6 +1,7 @@
 package members
 
 import (
+	"slices"
 	"time"
 
 	"example.com/rulebook/api/protocol"
@@ -49,7 +50,9 @@ type Report struct {
 
 	// These are set while the log is busy: see Watch.
 	Beacon   time.Duration `json:",omitempty"` // the most that it lets pass between packets to a neighbour, or to any voter while it leads
+	Limit    time.Duration `json:",omitempty"` // the leader's silence after which it consents to a takeover
 	Jitter   time.Duration `json:",omitempty"` // how late its loop often is
+	Labours  bool          `json:",omitempty"` // a batch has lately waited long to be executed
 	SawStall consensus.Set `json:",omitzero"`  // the voters that it has lately seen stand still for long, and go on
 
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
@@ -70,6 +73,20 @@ type Choice struct {
 
 // Answering reports whether the sender takes commands, or has some left to answer.
 func (r *Report) Answering() bool { return r.Serving || r.Waiting > 0 }
+
+// MajorityTrip returns the sender's round trip to the nearest majority of some voters, itself included, or 0 if it hears none.
+func (r *Report) MajorityTrip(voters consensus.Set) time.Duration {
+	trips := make([]time.Duration, 1, 16)
+	for voter := range voters.All() {
+		if voter < len(r.RoundTrips) && r.RoundTrips[voter] != 0 {
+			trips = append(trips, r.RoundTrips[voter])
+		}
+	}
+	if slices.Sort(trips); len(trips) < voters.Majority() {
+		return 0
+	}
+	return trips[voters.Majority()-1]
+}
 
 // Follows reports whether the sender had heard from the receiver after a time, by the receiver's clock.
 func (r *Report) Follows(t time.Duration) bool { return r.Echo-r.Held > t }

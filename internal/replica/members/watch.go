@@ -1,10 +1,12 @@
 package members
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/replica/loop"
 )
 
@@ -12,9 +14,9 @@ import (
 const (
 	// A stall is long once it has lasted longStall. One that lasts for outage is a loss, and says nothing about the hosts.
 	longStall, outage = 25 * time.Millisecond, 200 * time.Millisecond
-	// A voter is wary while long stalls have been seen in waryOf voters within waryFor. A short silence then most likely begins another.
+	// A voter is wary while long stalls have been seen in waryOf voters within waryFor. A short silence may then begin another: see silences.
 	waryOf, waryFor = 2, 10 * time.Second
-	// These are the most that a voter lets pass between its packets. It is silent once it has missed beaconsMissed, or for longStall.
+	// These are the most that a voter lets pass between its packets. It is not silent before it has missed beaconsMissed.
 	usualBeacon, waryBeacon, beaconsMissed = consensus.TickInterval, 3 * time.Millisecond, 3
 	// The log is busy for busyFor after busyBatches have come between two reports.
 	busyBatches, busyFor = 3, time.Second
@@ -25,6 +27,14 @@ const (
 	burstTicks = 20
 	// Timers alone cause usualJitter. Any more is allowed for jitterTimes over.
 	usualJitter, jitterTimes = 2 * time.Millisecond, 4
+
+	// With more allowance than this, a voter is not wary.
+	mostWaryAllowance = 3 * longStall
+	// A voter labours for labourFor after a batch has waited long to be executed. Such work fills its cores, and
+	// holds up its packets now and then. While that is so of nearly half the voters, the leader gets labourAllowance more.
+	labourFor, labourAllowance = 5 * time.Second, 100 * time.Millisecond
+	// moveCost is about what it costs a client to move to a neighbour, and the least that an election costs.
+	moveCost = 8 * time.Millisecond
 
 	betweenReports = ReportTicks * consensus.TickInterval
 )
@@ -38,12 +48,17 @@ type Watch struct {
 	roster *Roster
 	voters [consensus.MostVoters + 1]watched
 
-	beacon    time.Duration // as promised, or 0 while it does not watch
-	strain    time.Duration // this voter's or the usual, whichever is more
-	allowance time.Duration // for that, on top of every limit
-	busyUntil time.Duration
-	lastBatch uint64
-	lateness  [jitterTicks]time.Duration // the latest first
+	beacon         time.Duration // as promised, or 0 while it does not watch
+	strain         time.Duration // this voter's or the usual, whichever is more
+	allowance      time.Duration // for that, on top of every limit
+	busyUntil      time.Duration
+	labouringUntil time.Duration
+	lastBatch      uint64
+	silences       silences
+	// These are the silences after which it acts. Unless it is wary, it waits for a long stall at least.
+	forLeader, forNeighbour time.Duration
+	leader                  int
+	lateness                [jitterTicks]time.Duration // the latest first
 
 	neighbours, silent consensus.Set
 	long               consensus.Set // in a long stall
@@ -78,31 +93,59 @@ func (w *Watch) Promise(own *Report, servedFor int) {
 	if own.Last >= w.lastBatch+busyBatches && servedFor >= jitterTicks {
 		w.busyUntil = now + busyFor
 	}
+	if own.Peak >= max(loop.Late, 2*slices.Max(w.lateness[:burstTicks])) { // and not for a stall of its own
+		w.labouringUntil = now + labourFor
+	}
 	if w.lastBatch = own.Last; now >= w.busyUntil || !own.Serving || !r.VotesHere() {
 		w.beacon, w.neighbours, w.silent, w.long = 0, consensus.Set{}, consensus.Set{}, consensus.Set{}
 		return
 	}
 	lateness := w.lateness
 	slices.Sort(lateness[:])
-	own.Jitter, w.neighbours = lateness[jitterTicks-1-rareStalls], consensus.Set{}
+	own.Jitter, own.Labours, w.neighbours = lateness[jitterTicks-1-rareStalls], now < w.labouringUntil, consensus.Set{}
 	for voter := range r.Others() {
 		if r.Member(voter).Site == r.Member(r.self).Site {
 			w.neighbours = w.neighbours.With(voter)
 		}
-		if now < w.voters[voter].waryUntil {
+		if now < w.voters[voter].waryUntil && !w.starved(voter) {
 			own.SawStall = own.SawStall.With(voter)
 		}
 	}
-	stalled, strains := own.SawStall, append(make([]time.Duration, 0, 16), own.strain())
+	w.setLimits(own)
+	own.Beacon, own.Limit = w.beacon, cmp.Or(w.forLeader, w.LongStall())
+}
+
+// setLimits goes by what most voters report.
+func (w *Watch) setLimits(own *Report) {
+	r := w.roster
+	reports := append(make([]*Report, 0, 16), own)
 	for _, p := range r.InReach() {
-		stalled, strains = stalled.Or(p.Report.SawStall), append(strains, p.Report.strain())
+		reports = append(reports, p.Report)
 	}
-	slices.Sort(strains)
-	w.strain = max(own.Jitter, strains[(len(strains)-1)/2])
-	if w.beacon = usualBeacon; stalled.Len() >= waryOf && w.allowance < longStall {
+	usual := func(of func(*Report) time.Duration) time.Duration {
+		slices.SortFunc(reports, func(a, b *Report) int { return cmp.Compare(of(a), of(b)) })
+		return of(reports[(len(reports)-1)/2])
+	}
+	var stalled consensus.Set
+	labouring := 0
+	for _, report := range reports {
+		if stalled = stalled.Or(report.SawStall); report.Labours {
+			labouring++
+		}
+	}
+	overloaded := labouring >= max(r.Majority()-1, waryOf)
+	w.silences.fade(betweenReports)
+	w.strain = max(own.Jitter, usual((*Report).strain))
+	w.beacon, w.forLeader, w.forNeighbour = usualBeacon, 0, 0
+	switch {
+	case overloaded:
+		w.forLeader = w.LongStall() + labourAllowance
+	case stalled.Len() >= waryOf && w.allowance < mostWaryAllowance:
+		least := shortestLimit + max(usual(func(r *Report) time.Duration { return r.Wait })-jitterTimes*usualJitter, 0)
 		w.beacon = waryBeacon
+		w.forLeader = max(w.silences.bestLimit(r.own.MajorityTrip(r.counted)+moveCost/2), least)
+		w.forNeighbour = max(w.silences.bestLimit(moveCost), least)
 	}
-	own.Beacon = w.beacon
 }
 
 // strain is how late a voter's packets may well be, for its load alone.
@@ -120,6 +163,14 @@ func (w *Watch) Silent() consensus.Set { return w.silent }
 // Beacon returns the most that may pass between two packets to a neighbour, or 0.
 func (w *Watch) Beacon() time.Duration { return w.beacon }
 
+// Wary reports whether it expects stalls.
+func (w *Watch) Wary() bool { return w.beacon == waryBeacon }
+
+// MayGoOn reports whether a voter's silence may still be one of the stalls that have made this one wary.
+func (w *Watch) MayGoOn(voter int) bool {
+	return w.Wary() && w.lookedAt < w.voters[voter].heardAt+outage*3/4
+}
+
 // LongStall returns how long anything must stand still for that to be more than load.
 func (w *Watch) LongStall() time.Duration { return longStall + w.allowance }
 
@@ -129,10 +180,52 @@ func (w *Watch) Sent(member int) { w.voters[member].sentAt = w.roster.loop.Elaps
 // Heard notes any packet from a member.
 func (w *Watch) Heard(member int) {
 	v, now := &w.voters[member], w.roster.loop.Elapsed()
-	if w.long.Has(member) && now < v.heardAt+outage {
+	if w.wake(now); w.long.Has(member) && now < v.heardAt+outage {
 		v.waryUntil = now + waryFor
 	}
+	// It learns only from a silence that broke a promise, and that did not end while this voter stood still.
+	if lasted := now - v.heardAt; lasted > w.beacon+waryBeacon && lasted < outage && w.promised(member) && !w.starved(member) && now > w.awakeAt+time.Millisecond {
+		w.silences.note(lasted)
+	}
 	v.heardAt, w.silent, w.long = now, w.silent.Without(member), w.long.Without(member)
+}
+
+// promised reports whether a member has promised this one beacons.
+func (w *Watch) promised(member int) bool {
+	report := w.roster.peers[member].Report
+	return w.beacon != 0 && report != nil && report.Beacon > 0 && (w.neighbours.Has(member) || member == w.leader)
+}
+
+// starved reports whether a member stands still so much that its stalls say nothing of the other hosts.
+func (w *Watch) starved(member int) bool {
+	report := w.roster.peers[member].Report
+	return report != nil && report.Stood > govern.StarvedShare
+}
+
+// wake notes a time for which this voter has stood still. That adds to nobody's silence, since the others may share its machine or its fate.
+func (w *Watch) wake(now time.Duration) {
+	stood := now - max(w.lookedAt, w.awakeAt) - w.beacon
+	if w.beacon == 0 || stood <= waryBeacon {
+		return
+	}
+	w.awakeAt = now
+	for member := range w.roster.Everyone() {
+		v := &w.voters[member]
+		v.heardAt = min(v.heardAt+stood+w.beacon, now)
+	}
+}
+
+// Slept reports whether this voter has stood still since it last looked.
+func (w *Watch) Slept(now time.Duration) bool { return now > w.lookedAt+w.beacon+waryBeacon }
+
+// Missed reports whether this voter has just stood still for so long that a neighbour may have given it up as the leader.
+func (w *Watch) Missed(now time.Duration) bool {
+	for voter := range w.neighbours.All() {
+		if report := w.roster.peers[voter].Report; w.Slept(now) && report != nil && report.Limit > 0 && now-w.lookedAt+2*w.beacon >= report.Limit {
+			return true
+		}
+	}
+	return false
 }
 
 // Lost notes that a member's connection has closed.
@@ -157,11 +250,8 @@ func (w *Watch) Look(now time.Duration, leader int) (due consensus.Set, wait tim
 	if w.beacon == 0 {
 		return consensus.Set{}, 0
 	}
-	// Silence counts only while this voter runs, since the others may share its machine or its fate.
-	if now > w.lookedAt+w.beacon+waryBeacon {
-		w.awakeAt = now
-	}
-	w.lookedAt, wait = now, w.beacon
+	w.wake(now)
+	w.lookedAt, w.leader, wait = now, leader, w.beacon
 	w.silent, w.neighbours = w.silent.And(w.roster.voters), w.neighbours.And(w.roster.voters)
 	for voter, p := range w.roster.Reporting() {
 		v, near := &w.voters[voter], w.neighbours.Has(voter)
@@ -171,19 +261,30 @@ func (w *Watch) Look(now time.Duration, leader int) (due consensus.Set, wait tim
 			}
 			wait = loop.Sooner(wait, max(left, 0))
 		}
-		allowed := betweenReports + longStall
-		if p.Report.Beacon > 0 && (near || voter == leader) {
-			allowed = min(beaconsMissed*max(w.beacon, p.Report.Beacon), longStall)
-		}
+		allowed, long := w.limitsFor(voter)
 		// On a link that is too narrow, each packet waits for the others.
-		silence := now - max(v.heardAt, w.awakeAt) - w.allowance - max(p.Report.Queueing-waryBeacon, 0)
-		if silence >= allowed {
+		silence := now - v.heardAt - max(p.Report.Queueing-waryBeacon, 0)
+		if silence >= allowed && w.Watching() {
 			w.silent = w.silent.With(voter)
 		}
-		if silence >= max(allowed, longStall) {
+		if silence >= long && w.Watching() {
 			w.long = w.long.With(voter)
 		}
-		wait = loop.Sooner(wait, max(allowed-silence, 0))
+		wait = loop.Sooner(wait, max(allowed-silence, w.awakeAt+waryBeacon-now, 0))
 	}
 	return due, wait
+}
+
+// limitsFor returns after how long a voter counts as silent, and as in a long stall.
+func (w *Watch) limitsFor(voter int) (silent, long time.Duration) {
+	if long = w.LongStall(); !w.promised(voter) {
+		long += betweenReports
+	}
+	if silent = w.forNeighbour; voter == w.leader {
+		silent = w.forLeader
+	}
+	if !w.Wary() || !w.promised(voter) || w.roster.peers[voter].Report.Beacon != waryBeacon {
+		silent = max(silent, long)
+	}
+	return silent, max(silent, long)
 }

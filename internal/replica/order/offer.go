@@ -2,40 +2,52 @@ package order
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 )
 
-// Offer is parcels that go to a candidate along with a vote, which saves their commands a round trip.
+const (
+	// An offer for the next term is kept until the log has grown by earlyBatches, since the present leader has ordered it by then, or for earlyLasts.
+	earlyBatches, earlyLasts, mostEarly = 8, 500 * time.Millisecond, 64
+	// A candidate looks through so many of its last batches, at most.
+	mostSearched = 64
+)
+
+// Offer is parcels for a term that has no leader yet, which saves their commands a round trip. It goes to
+// a candidate along with a vote, or early, to the voters that would take over if the present leader fell silent.
 //
-// Their sender cannot yet know what the next leader inherits. So it says how far it has executed without
-// meeting them, and the candidate takes them only if its own log ends just there. Either way
-// they are sent again once the term has begun. internal/proof/spec/parcels.pml models this.
+// Its sender cannot yet know what the next leader inherits. So it says how far it has executed without meeting the parcels,
+// and the candidate takes those that the rest of its own log lacks too. Either way they are sent
+// again once the term has begun. internal/proof/spec/parcels.pml models this.
 type Offer struct {
 	wire.Parcels
 	After consensus.Position
 }
 
-// offering is how far an Intake has got with one term's offers.
+// offering is how far an Intake has got with the offers for one term, to some voters.
 type offering struct {
-	term   uint64
-	number uint64 // of the last parcel
+	term     uint64
+	to       consensus.Set
+	number   uint64 // of the last parcel
+	nextSend time.Duration
 }
 
-// Offer sends each parcel that is not in the log once to a term's candidate, at most once in every gap.
+// Offer sends each parcel that is not in the log once to some voters that may win a term, at most once in every gap.
 // It takes the last batch executed, which is of an earlier term. It returns how soon it wants to run again, or 0.
-func (in *Intake) Offer(now, gap time.Duration, term uint64, executed consensus.Position, send func(Offer)) (wait time.Duration) {
-	if in.offered.term != term {
-		in.offered = offering{term: term}
-	} else if in.offered.number >= in.lastNumber {
+func (in *Intake) Offer(now, gap time.Duration, term uint64, to consensus.Set, executed consensus.Position, send func(Offer)) (wait time.Duration) {
+	o := &in.offered
+	if o.term != term || o.to != to {
+		*o = offering{term: term, to: to}
+	} else if o.number >= in.lastNumber {
 		return 0
-	} else if now < in.nextSend {
-		return in.nextSend - now
+	} else if now < o.nextSend {
+		return o.nextSend - now
 	}
-	first, _ := in.search(in.offered.number + 1)
-	in.offered.number, in.nextSend = in.lastNumber, now+gap
+	first, _ := in.search(o.number + 1)
+	o.number, o.nextSend = in.lastNumber, now+gap
 	out := Offer{wire.Parcels{Term: term}, executed}
 	for _, p := range in.parcels[first:] {
 		if p.done == nil || p.logged {
@@ -46,7 +58,7 @@ func (in *Intake) Offer(now, gap time.Duration, term uint64, executed consensus.
 			p.timed.end(Gathering, now)
 		}
 		if out.Data = wire.AppendParcel(out.Data, in.boot, p.number, p.commands); len(out.Data) > packetBytes {
-			in.offered.number = math.MaxUint64 // The backlog is long, so a round trip matters little to the rest.
+			o.number = math.MaxUint64 // The backlog is long, so a round trip matters little to the rest.
 			break
 		}
 	}
@@ -56,10 +68,73 @@ func (in *Intake) Offer(now, gap time.Duration, term uint64, executed consensus.
 	return 0
 }
 
-// AddOffer is Add for a voter's offer. The queue keeps it while this voter campaigns.
+// early is an offer for a term that has yet to begin here.
+type early struct {
+	Offer
+	from int
+	last uint64 // batch, when it came
+	at   time.Duration
+}
+
+// inheritance is the parcels in the last few batches that a candidate's log had.
+type inheritance struct {
+	batches uint64
+	parcels map[[2]uint64]bool // by boot and number
+}
+
+// AddOffer is Add for a voter's offer. The queue keeps it while this voter campaigns, and for a moment if it is for the next term.
 func (q *Queue) AddOffer(o Offer, from int) {
-	if end, ok := q.raft.Inheritance(); ok && end == o.After {
-		q.checkOffice()
-		q.add(o.Parcels, from, true)
+	if o.Term <= q.raft.Term() {
+		q.takeOffer(o, from)
+	} else if len(q.early) < mostEarly && len(o.Data) <= 2*packetBytes {
+		q.early = append(q.early, early{o, from, q.raft.Last(), q.now})
 	}
+}
+
+// reviewEarly takes the early offers whose term has come, and drops those that are stale.
+func (q *Queue) reviewEarly() {
+	q.early = slices.DeleteFunc(q.early, func(e early) bool {
+		stale, due := q.raft.Last() > e.last+earlyBatches || q.now > e.at+earlyLasts, e.Term <= q.raft.Term()
+		if due && !stale {
+			q.takeOffer(e.Offer, e.from)
+		}
+		return due || stale
+	})
+}
+
+func (q *Queue) takeOffer(o Offer, from int) {
+	end, ok := q.raft.Inheritance()
+	if !ok || o.Term != q.raft.Term() || o.After.Index > end.Index || !q.raft.Holds(o.After) {
+		return
+	}
+	if q.checkOffice(); !q.searchBack(end.Index, o.After.Index) {
+		return
+	}
+	lacking := wire.Parcels{Term: o.Term}
+	for parcels := (wire.Reader{Rest: o.Data}); len(parcels.Rest) > 0; {
+		boot, number, commands := parcels.Fixed(), parcels.Number(), parcels.Sized()
+		// An earlier leader may have taken the sender for a learner.
+		if logged := q.inherited.parcels; !logged[[2]uint64{boot, number}] && !logged[[2]uint64{wire.Alias(boot, from), number}] {
+			lacking.Data = wire.AppendParcel(lacking.Data, boot, number, commands)
+		}
+	}
+	q.add(lacking, from, true)
+}
+
+// searchBack notes the inherited parcels from the log's end back to just after a batch, and reports whether it could.
+func (q *Queue) searchBack(end, after uint64) bool {
+	if end-after > mostSearched {
+		return false
+	}
+	var batch wire.Batch
+	for h := &q.inherited; end-h.batches > after; h.batches++ {
+		read := q.raft.Batches(end-h.batches, end-h.batches+1, 0)
+		if len(read) == 0 || batch.Parse(read[0].Data) != nil {
+			return false
+		}
+		for _, p := range batch.Parcels {
+			h.parcels[[2]uint64{p.Boot, p.Number}] = true
+		}
+	}
+	return true
 }

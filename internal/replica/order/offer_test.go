@@ -11,7 +11,25 @@ import (
 	"example.com/rulebook/internal/replica/wire"
 )
 
-// Beyond what the sender has executed, the log may hold the parcel already.
+// A voter is offered two parcels for the next term, and its log holds the first.
+func TestAnEarlyOfferAddsOnlyWhatTheInheritedLogLacks(t *testing.T) {
+	ping := wire.AppendSized(nil, command.Encode(command.Ping{}))
+	for _, loggedAs := range []uint64{7, wire.Alias(7, 2)} {
+		raft := loneVoter(wire.AppendParcel(wire.AppendBatchHeader(nil, 1, wire.Seal{}), loggedAs, 1, ping))
+		q, after := NewQueue(raft, new(Clock)), raft.Position(5)
+		both := wire.Parcels{Term: raft.Term() + 1, Data: wire.AppendParcel(wire.AppendParcel(nil, 7, 1, ping), 7, 2, ping)}
+		q.AddOffer(Offer{both, after}, 2)
+		if q.Order(0, Pace{}, Released{}); q.Waiting() != 0 {
+			t.Fatal("it took an offer before its term")
+		}
+		elect(t, raft)
+		if q.Order(0, Pace{}, Released{}); q.Waiting() != 1 || q.taken[origin{2, 7}][2] != 2 {
+			t.Errorf("it took %d commands, and should have taken only the second", q.Waiting())
+		}
+	}
+}
+
+// This log begins at batch 5. Before that, or on another branch, it may hold the parcel already.
 func TestAnOfferIsTakenOnlyWhereTheInheritedLogEnds(t *testing.T) {
 	for after, want := range map[consensus.Position]int{{Term: 2, Index: 5}: 1, {Term: 2, Index: 4}: 0, {Term: 1, Index: 5}: 0, {Term: 2, Index: 6}: 0} {
 		raft := loneLeader(t)
@@ -33,7 +51,7 @@ func TestAnOfferedParcelMayRunAndWaitsForAReview(t *testing.T) {
 	var outcome error
 	in.Admit(command.Encode(command.Ping{}), func(_ machine.Receipt, err error) { outcome = err })
 	for range 2 {
-		in.Offer(0, 0, 3, consensus.Position{Term: 2, Index: 5}, func(o Offer) { offers.Deliver(o.Parcels) })
+		in.Offer(0, 0, 3, consensus.SetOf(2), consensus.Position{Term: 2, Index: 5}, func(o Offer) { offers.Deliver(o.Parcels) })
 	}
 	route.term = 4
 	if in.Forward(0, 0, 2); len(route.sent) > 0 || !slices.Equal(offers.sent, []uint64{1}) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/consensus"
@@ -16,12 +18,24 @@ import (
 )
 
 // loneLeader returns the only voter of a cluster, once it leads.
-func loneLeader(t *testing.T) *consensus.Node {
-	n := consensus.New(consensus.Config{
+func loneLeader(t *testing.T) *consensus.Node { return elect(t, loneVoter()) }
+
+// loneVoter has some batches of term 2 in its log, from index 6 on.
+func loneVoter(batches ...[]byte) *consensus.Node {
+	saved := consensus.Saved{HardState: consensus.HardState{Term: 2, Commit: 5}, Base: consensus.Position{Term: 2, Index: 5}, Last: 5}
+	var entries []*raftpb.Entry
+	for _, data := range batches {
+		saved.Last, saved.Terms = saved.Last+1, []consensus.Position{{Term: 2, Index: 6}}
+		entries = append(entries, &raftpb.Entry{Term: new(uint64(2)), Index: new(saved.Last), Data: data})
+	}
+	return consensus.New(consensus.Config{
 		Self: 1, Voters: 1, Boot: 1, CacheBytes: 1 << 20, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
-		Saved:    consensus.Saved{HardState: consensus.HardState{Term: 2, Commit: 5}, Base: consensus.Position{Term: 2, Index: 5}, Last: 5},
+		Saved: saved, ReadLog: func(_, _, _ uint64) []*raftpb.Entry { return entries },
 		Released: func() consensus.Position { return consensus.Position{} }, Name: strconv.Itoa, Send: func(consensus.Packet) {},
 	})
+}
+
+func elect(t *testing.T, n *consensus.Node) *consensus.Node {
 	for range 1000 {
 		if n.Tick(); n.TakeWrites() != nil {
 			n.Saved()

@@ -1,0 +1,61 @@
+# Hiding stalls
+
+## The problem
+
+With every voter stopped for 3% of the time, [takeovers and warnings](taking-over.md) left the worst window at 78 ms, where we wanted 50.
+On seven virtual machines they did harm too. Two takeovers in three failed, since the heir's log was shorter than the others', and each failure cost 30 to 300 ms.
+And opening 30 million accounts, which fills every core, caused 19 takeovers in 17 s.
+
+**The limit.** Imagine a design with no leader, whose clients ask every voter. Site C has five voters within its shortest trip, and needs four. Two of five are stopped 0.85% of the time, and that delays a third of the calls.
+So its p99 would be the calm one: 24 ms in the simulator, and about 28 on real processes. With one leader, 3% of the calls meet the leader's stall, and 3% their own replica's.
+
+## How we measured
+
+Our own machine was too disturbed to judge anything: its floor was 35 to 140 ms. So these figures are in the simulator's time, from `BenchmarkNoise`, which also says what each slow call had met.
+It has seven voters, the noise of `noisy-5m.json`, and 24 windows of 5 s. Beside that noise, its hosts have trouble of their own:
+
+| Hosts | Trouble |
+|---|---|
+| Quiet | None |
+| Busy | Stopped for a fifth of the time, typically for 1.5 ms, and seldom for over 7 |
+| Crowded | The same, with a longer tail: one stop in 40 lasts over 13 ms |
+| Throttled | Stopped for 5 to 15 ms in every 100, as by a quota, and every wake of a core takes about 0.3 ms, or 6 ms once in a hundred |
+
+FIGURES
+
+## What the slow calls waited for, and what we did
+
+**A client that had gone to another site.** When both voters of a site stalled at once, distant voters warned their clients away. Every call from site C then took 45 to 60 ms.
+The Go client put off going home for about 5 s after each move within a site, even within the foreign one. Under noise it moves more often than that, so it hardly ever returned.
+Now it first tries after 100 ms. And while stalls are common, distant voters warn only after 150 ms of silence.
+
+**The second trip.** A call that was under way when its replica stalled went to the leader twice. The replica that gets the second copy now looks for the first one's receipt after each turn,
+and answers with it once a majority has attested that far ([copies.go](../internal/replica/apply/copies.go)). It does so only for calls that come within 25 ms of a warning, so a calm cluster pays nothing.
+We first planned to keep the neighbours' receipts all the time. The state has them already.
+
+**A limit that was four times the jitter.** On crowded hosts that came to 30 to 60 ms, so most stalls ran their course. A fixed short limit would depose a throttled leader ten times a second.
+A wary voter now notes how long the others' silences lasted, and takes the limit that would have saved most ([silences.go](../internal/replica/members/silences.go)).
+That is 9 ms on quiet hosts, and 18 on throttled ones. Its own stalls no longer restart the count of another's silence. They are only left out.
+
+**Site C's lost parcels.** They reached the heir 10 ms after it had won, along with site C's votes. While wary, such distant voters now offer their parcels to the leader's neighbours beforehand, every 5 ms.
+A candidate searches the end of its log for them, and no longer needs that to end just where the sender's does. [The model](../internal/proof/spec/README.md#taking-over) has the new rule.
+
+**An heir that cannot win.** A leader that woke just as its heir began ordered one more batch, which overtook the request for votes. It now first asks its neighbours, which takes a local round trip ([waking.go](../internal/replica/waking.go)).
+With stalls of about the limit's length, 15 of 62 takeovers failed without that, and none with it. A leader that never stood still, and must refuse its heir, now campaigns at once. That took the gap from 62 ms to 47.
+
+**Full cores.** While accounts were opened, batches waited for 40 to 180 ms now and then, and the leader's packets with them. The mean wait hardly showed that, and the share of busy time was no higher than in a rewrite.
+So each voter now reports whether a batch has lately waited 40 ms while its loop ran. While nearly half say so, the leader gets 100 ms more. A starved voter's stalls no longer help to make the others wary.
+
+## Wrong guesses
+
+- **The simulator's own network made the worst windows.** It lets packets overtake each other, which no TCP connection does, and each time the leader probed that follower for two round trips. That was why two tests held only for their seeds. Tests under load now keep each link in order. The storms do not.
+- **Learning the limit from nothing was too slow.** A first version acted only once past silences had shown a gain, and dropped those in which the watcher had stalled too. Busy hosts then had 48 ms in the median window, against 42.
+  A second kept the old limit until another was plainly better, and had 61 ms on crowded hosts. Assuming three long stalls from the start gave 54.
+- **Letting a voter count as stalled sooner,** so that the others grow wary, changed nothing.
+
+## What stands in the way
+
+A call from site C that meets the leader's stall takes 10 ms to get there, the limit, 10 for the election and 10 back. While one voter of site A is stalled, the others have no spare, so each brief stop of any of them adds to that.
+Going below it needs a second leader, or an heir whose first batch travels with its request for votes. The Raft library allows neither.
+
+Reads keep no receipt, so they still make both trips. HTTP callers get no warnings.
