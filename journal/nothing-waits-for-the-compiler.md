@@ -52,6 +52,11 @@ A large state should hide that behind its load, and one core should take three t
 Its host lets go of a module as soon as the list allows, and fails any load of one that it lacks. `TestNoReplicaThatServesWaitsForTheCompiler` does the like with whole replicas, slow compilers and restarts.
 The first fails if the way back is cut to two steps, or to the first proven version. The second fails if a replica serves early, or keeps its old votes.
 
+## Observers that were late
+
+About one seed in a hundred of the second test found an observer that compiled at an activation. Its voter had the module already, so it voted before the observer could say that it lacked it, and its ten seconds of grace had run from the earlier compilation.
+A voter that feeds observers now holds its vote for half a second from the staging, and the grace runs from there. A rollback that is held waits for observers too. That part came from reading, and no seed showed it.
+
 ## What is left
 
 - A voter that is slower than the majority, and misses the upgrade's grace, still compiles at the activation. So does an observer that has just restarted, since it has no vote to withdraw. Each holds up only its own callers, which move on.

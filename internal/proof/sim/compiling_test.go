@@ -62,7 +62,7 @@ func (c club) forbidWaits() {
 // An operator tries, activates and rolls back modules at random, while replicas restart.
 func TestNoReplicaThatServesWaitsForTheCompiler(t *testing.T) {
 	t.Parallel()
-	for seed := range min(*seeds, 16) {
+	for seed := range max(min(*seeds, 16), *moreTellings) {
 		level := release.LowestServed + int(seed)%(release.Highest-release.LowestServed+1)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inClubFrom(t, seed, level, func(c club) {

@@ -157,7 +157,7 @@ func underLoad(t testing.TB, voters int, seed uint64, script func(*story)) {
 
 func (s *story) elections() int { return s.stats["election"] - s.marked["election"] }
 
-var moreTellings = flag.Uint64("tellings", 0, "tell each story under load at least so many times")
+var moreTellings = flag.Uint64("tellings", 0, "give the tests that have few seeds at least so many")
 
 func tellingsOf(most uint64) uint64 {
 	if testing.Short() {

@@ -29,7 +29,7 @@ type Subscription struct {
 	Last   uint64        // the end of its log; 0 if it has none
 	Rewind bool          // it has missed what follows Last
 	Room   int           // how many levels beneath it the nearest free place is; 0 if there is none
-	// Compiling says that it, or one beneath it, is not yet ready for a staged module.
+	// Compiling says that it, or one beneath it, is not yet ready for a staged module, or for one that a rollback would run.
 	Compiling bool `json:",omitempty"`
 	// Largest is the most commands that one client has unanswered, there or beneath it.
 	Largest int `json:",omitempty"`

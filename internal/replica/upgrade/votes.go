@@ -16,11 +16,15 @@ import (
 // clients would otherwise wait at the activation until they had compiled.
 const observersGraceTicks = 1000
 
+// It may have had the module compiled before that was staged. So it first gives them this long to say that they lack it, from any depth.
+const observersWordTicks = 50
+
 // vote is this host's word on a module. It is logged if that is staged.
 type vote struct {
 	lifecycle.Vote
 	sending bool
 	castAt  int // tick
+	owedAt  int // the tick since which the state has lacked it, or 0
 	level   int // the format level that it is for; a refusal may not hold at another
 }
 
@@ -83,15 +87,25 @@ func (c *Compiler) Vote() {
 		m, logged := c.of(s.Module), s.Votes[c.Self-1]
 		decided, withdrawn := m.holdsAt(catalog.Level), logged == lifecycle.Withdrawn
 		outdated := logged.Ready && !m.tried || logged.Incapable && !withdrawn
+		if !s.Complete || logged.Cast() && !withdrawn {
+			m.owedAt = 0
+		} else if m.owedAt == 0 {
+			m.owedAt = c.Loop.Ticks()
+		}
 		switch {
 		case m.sending || !s.Complete:
 		case !decided && outdated:
 			c.send(s.Module, &m.vote, lifecycle.Withdrawn)
 		case !decided || logged.Cast() && logged.Ready == m.Ready && !withdrawn:
-		case !c.ChildrenBusy() || c.Loop.Ticks()-m.castAt >= observersGraceTicks:
+		case !c.awaitsObservers(&m.vote):
 			c.send(s.Module, &m.vote, m.Vote)
 		}
 	}
+}
+
+func (c *Compiler) awaitsObservers(v *vote) bool {
+	now := c.Loop.Ticks()
+	return !c.Childless() && (now < v.owedAt+observersWordTicks || c.ChildrenBusy() && now < max(v.castAt, v.owedAt)+observersGraceTicks)
 }
 
 func (c *Compiler) send(module protocol.Hash, v *vote, word lifecycle.Vote) {
