@@ -47,6 +47,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Healing after a lost site](healing-after-a-lost-site.md): nine voters and excusal after silence, and why voters are not replaced automatically.
 - [One loop, four lanes](the-loop.md): a replica without I/O, its elections and its clock.
 - [Taking over from a silent leader](taking-over.md): within milliseconds, by consent, and never for mere load.
+- [Hiding stalls](hiding-stalls.md): clients that never came home, answers from a first copy, a limit that is learnt, and heirs that lost.
 - [Executing before commit](undo-log.md): an undo log, and not layers of changes.
 - [A replica in parts](replica-parts.md): packages that own their state, and a proof that nothing changed.
 

@@ -1348,6 +1348,12 @@ A sweep [starts more slowly, and a gap needs answers that queue](what-callers-le
 They [went with the reports](retired-tests.md). **Review: weaker,** by two cases: an IMSI that changed hands beside money in the gateways' terms, which also checked the feed, and a subscriber who has only received money.
 The mirror's `sims-and-terms.txtar` now has both.
 
+## The simulator's tests under load keep packets in order
+
+Their links let packets overtake each other, and a closed connection overtake its last packets. TCP does neither, and that made two tests depend on their seeds. Those tests now keep each link in order, and every storm still reorders.
+Their limits and seeds are the same. Their callers now send commands with ids, ignore a replica that they have left, and return from another site, as the Go client does. `-tellings` runs more seeds. See [Hiding stalls](hiding-stalls.md).
+The planted faults that name sets of voters or offers follow the new text. **Review:** none yet.
+
 ## Smaller changes of release 1.5.0
 
 | Test | Change | Review |

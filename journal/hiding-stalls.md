@@ -21,7 +21,26 @@ It has seven voters, the noise of `noisy-5m.json`, and 24 windows of 5 s. Beside
 | Crowded | The same, with a longer tail: one stop in 40 lasts over 13 ms |
 | Throttled | Stopped for 5 to 15 ms in every 100, as by a quota, and every wake of a core takes about 0.3 ms, or 6 ms once in a hundred |
 
-FIGURES
+These are the write p99 of the median window and of the worst, in ms. The worst of 24 moves by 5 ms or more with any change at all.
+
+| | Quiet | Busy | Crowded | Throttled |
+|---|---|---|---|---|
+| Before | 41, 83 | 52, 113 | 80, 118 | 86, 106 |
+| **Now** | **33, 40** | **41, 55** | **58, 82** | **65, 78** |
+| Without staying at the site, and returning to it | 35, 84 | | 58, 82 | |
+| Without answers from a first copy | 37, 47 | | 65, 83 | |
+| Without the learnt limit | 33, 45 | | 74, 92 | |
+| Without early offers, and the search of the log | 34, 40 | | 58, 82 | |
+| Without the two cures for an heir that cannot win | 33, 40 | | 57, 120 | |
+
+And this is the share of calls that took over 50 ms on quiet hosts, by the stalls that they met. The target allows 1% in any window.
+
+| | None, or only another voter's | The leader's | Their own replica's | Several at once |
+|---|--:|--:|--:|--:|
+| Before | 4.09% | 0.18% | 0.21% | 0.37% |
+| Now | 0 | 0.04% | 0.01% | 0.11% |
+
+The simulated callers of the first row never return to their site, which is a little worse than the Go client was. **Early offers do not move the p99.** They stay because they spare a fifth to two fifths of the slow calls that meet the leader's stall.
 
 ## What the slow calls waited for, and what we did
 

@@ -14,9 +14,8 @@ Each risky change for this release was attacked by a model that had not written 
 | Imports | The first Ctrl-C does not end one whose pipe has no writer yet. A key whose first row was malformed is imported from its second |
 | Takeovers | The audit provokes almost none on crowded cores. A build that forced about 2,800 passed it, so the fault build should have such a switch |
 | Snapshots | By the model of their turns, a saturated cluster of 32 GB restarts in 140 to 210 s, where 120 is promised at the usual rate |
-| Takeovers | Two simulated tests hold only for their seeds: another gives 75 ms against a limit of 50. When cores fill suddenly, 6 of 120 runs take over needlessly |
+| Takeovers | When cores fill suddenly, 6 of 120 runs take over needlessly |
 | The mirror | A price change recounts every entry, which holds the history up for 3 s at 5 million accounts. It was timed only with PostgreSQL's files in memory |
-| Compiling | One seed in 96 of `TestNoReplicaThatServesWaitsForTheCompiler` (33, which CI does not run) finds an observer that compiles late. It has no row in the README yet |
 | Clients | Not tried: an override under a feed, a site that drops every packet, feed lines of many megabytes, and dated copies through a lagging neighbour |
 | Lanterna | The costliest request found takes 985,000 of its 1,000,000 fuel. Not tried: kills during the conversion from 1.4.0, and a swap of SIMs that races their registration |
 | The drill | The floor's stations never dial again after a long cut. `elections` polls every 50 ms, so it may miss a brief takeover |
