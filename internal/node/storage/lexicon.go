@@ -137,7 +137,7 @@ func split[W word](words *[codes]W, dst, room, src []byte) (coded, left []byte) 
 	size, n := int(unsafe.Sizeof(W(0))), 0
 	var found [group]uint16
 	for ; len(src) >= group*size; src = src[group*size:] {
-		known := splitGroup(words, (*[group]W)(recast[W](src)), &found, (*[group]W)(recast[W](room[n:])))
+		known := splitQuickly(words, (*[group]W)(recast[W](src)), &found, (*[group]W)(recast[W](room[n:])))
 		count := bits.OnesCount64(known)
 		dst = append(binary.LittleEndian.AppendUint64(dst, known), recast[byte](found[:count])...)
 		n += (group - count) * size
