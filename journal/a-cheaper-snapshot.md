@@ -89,7 +89,7 @@ Leaving out the undo log and the feed would gain a tenth at most, by the profile
 
 A replica reckons about 330,000 a second on those machines. So it is two or three times too cautious on quiet hosts, and about right on crowded ones. It cannot know which it will restart on, so **we left the reckoning as it is.**
 
-By those figures, 100 million accounts load in 30 s. At 300,000 calls a second, a lone voter's worst moment leaves at least 90 s of them, which replay in 22 to 45 s, and never more than it reckons at 80 s. So a restart should keep its limit of 120 s.
+By those figures, 100 million accounts load in 30 s. At 300,000 calls a second, a lone voter's worst moment leaves at least 90 s of them, which replay in 22 to 45 s. It keeps more only while it reckons their replay at under 80 s. So a restart should keep its limit of 120 s.
 A saturated cluster's 140 to 210 s was reckoned too, and comes to about 85 to 125 s at the measured speeds. **We have measured neither.**
 
 ## What stands in the way of a fifth
@@ -99,9 +99,11 @@ That leaves nothing of the 20 s for a rewrite or a busy host. The one such resta
 
 Saving only what changed cannot do it either, by computation. The receipts of a minute are 0.08 of 1.4.0's bytes, and the whole snapshots that find damage are 0.15. That is over a fifth before any record is saved, so we did not build it.
 
-## An empty voter copied the oldest snapshot
+## Two faults in catching up
 
 At full size a wiped voter chose a snapshot that was 16 million calls older than its neighbour's. It waited half a second from its start to hear from all, and connecting took nearly all of that. The wait now runs from the first voter that it hears.
+
+In the same run, a voter wrote a snapshot for 38 of the 134 s that it took to catch up. It should have waited until a quarter of its most log had passed, but it counted that from its start, and not from when it fell behind.
 
 ## The disk's guard stays
 

@@ -23,7 +23,7 @@ type Trimmer struct {
 
 	logged     uint64 // bytes of the log at the start, and saved since
 	milestones []milestone
-	released   uint64 // bytes since the present state was loaded
+	released   uint64 // bytes since the present state was loaded, or last was caught up
 	unarchived unarchived
 	trimAt     uint64 // while it is halted: the batch that the next snapshot must reach, or 0
 
