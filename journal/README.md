@@ -111,6 +111,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Damage at the end of the log](log-tail.md): telling a lost write from a torn one, without a second sync in each save.
 - [Snapshots on disk and in transit](snapshot-files.md): chained checksums, out of the log's way.
 - [When to write a snapshot](when-to-snapshot.md): a period that follows from the restart, the designs that lost, and voters that take turns.
+- [A cheaper snapshot](a-cheaper-snapshot.md): a lexicon in place of s2, writes that copy no index, what bounds a replay, and 1 TiB.
 - [Large snapshots](large-snapshots.md): many cores, a sweep that overtakes, derived paces, and the tools at 100 million accounts.
 - [Formulas for sizing](sizing.md): where each constant comes from, and which is weakest.
 - [Connections between replicas](peer-connections.md): frames on TCP, and partitions that heal at once.

@@ -114,7 +114,14 @@ No write can be refused for making a record less compressible. A disk with room 
 
 `BenchmarkTools` runs the real commands on one voter with no traffic. These are processor-seconds and the peak of memory, from one run each.
 
-TOOLS
+| | 5 million accounts | 30 million |
+|---|--:|--:|
+| A digest | Under a millisecond | The same |
+| Saving a snapshot | 3.6 | 23.9 |
+| `restore` | 7.0, 1.8 GiB | 55.6, 9.7 GiB |
+| `backup` | 8.7, 0.3 GiB | 37.7, 0.3 GiB |
+
+This runs it with 100 million, given 80 GB of memory and 45 GB of disk:
 
     go test ./internal/proof/replay -run '^$' -bench Tools -benchtime 1x -timeout 2h -accounts 100000000
 
