@@ -7,4 +7,6 @@ import (
 
 var xxs = os.Getenv("XX")
 
+var xxH = xx("H")
+
 func xx(s string) bool { return strings.Contains(xxs, s) }
