@@ -2,8 +2,6 @@ package dial
 
 import (
 	"context"
-	"example.com/rulebook/internal/socket"
-	"example.com/rulebook/internal/trial"
 	"maps"
 	"net"
 	"slices"
@@ -52,7 +50,7 @@ func Watched(ctx context.Context, dialer *net.Dialer, address string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
-	return &watched{Conn: conn, quiet: socket.Wrap(conn), opened: time.Now()}, nil
+	return &watched{Conn: quiet(conn), opened: time.Now()}, nil
 }
 
 // Within returns Watched in the form that libraries take, with a limit for each address.
@@ -64,13 +62,12 @@ func Within(limit time.Duration) func(ctx context.Context, network, address stri
 
 type watched struct {
 	net.Conn
-	quiet  net.Conn
 	opened time.Time
 	judged atomic.Bool
 }
 
 func (w *watched) Read(p []byte) (int, error) {
-	n, err := w.way().Read(p)
+	n, err := w.Conn.Read(p)
 	if !w.judged.Swap(true) && n == 0 && err != nil {
 		Shun(w)
 	}
@@ -83,12 +80,3 @@ func (w *watched) Close() error {
 	}
 	return w.Conn.Close()
 }
-
-func (w *watched) way() net.Conn {
-	if trial.Get('q') != 0 {
-		return w.quiet
-	}
-	return w.Conn
-}
-
-func (w *watched) Write(p []byte) (int, error) { return w.way().Write(p) }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"example.com/rulebook/internal/trial"
 	"slices"
 	"time"
 
@@ -166,7 +165,7 @@ func (r *voting) sweepIsDue() bool {
 
 // pace turns the plan into bounds for the leader's queue, by the latest attestations.
 func (r *voting) pace() order.Pace {
-	pace := order.Pace{Gap: trial.Micros('b', r.plan.Gap), Executed: r.raft.Last(), Window: r.plan.Window, TopSpeed: r.plan.TopSpeed}
+	pace := order.Pace{Gap: r.plan.Gap, Executed: r.raft.Last(), Window: r.plan.Window, TopSpeed: r.plan.TopSpeed}
 	if r.plan.Quorum > 0 && r.raft.Leads() {
 		executed := make([]uint64, 0, 16)
 		for _, voter := range r.plan.Pacers {
