@@ -177,6 +177,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The cost of a message, and bursts](the-cost-of-a-message.md): the least gap, HTTP/1.1 without net/http, and what ramped.
 - [The fixed cost of a batch](the-cost-of-a-batch.md): turns without hand-offs, attestations for those who wait, and why a third was out of reach.
 - [Polling the sockets](polling-the-clients.md): three pollers in place of a wake for each message, and why none stayed.
+- [Beats, gaps and wake-ups](beats-and-gaps.md): a wait stage by stage, why quicker batches lose, a gap no longer than the queue, and what each way in costs.
 - [The window in which an upgrade begins](the-first-window.md): four causes of the worst window, and a faster price change.
 - [The sweep's pace](the-sweeps-pace.md): a usual pace, and why following the wait in proportion lost.
 - [What callers leave](what-callers-leave.md): a sweep paced by the longest waits, a gap only while answers queue, early collections that lost, and a target still missed.

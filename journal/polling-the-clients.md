@@ -58,7 +58,7 @@ These runs took 10 s. The host disturbed the first and the last of the first row
 | And answers shared, ten to a goroutine | 11.2, 11.2, 11.0 | 17.3, 17.3, 17.3 | 30.1, 30.1, 29.8 |
 | Voters alone | 13.3, 13.2, 12.9 | 16.6, 16.6, 16.5 | 29.1, 28.9, 29.1 |
 
-So polling either kind of connection alone saves next to nothing. Polling both saves 14 to 17%, for 0.6 to 0.9 ms. We ran none of these three variants during a rewrite, where spare cores might repay that.
+So polling either kind of connection alone saves next to nothing. Polling both saves 14 to 17%, for 0.6 to 0.9 ms. We ran none of these three variants during a rewrite, where spare cores might repay that. [A later trial](beats-and-gaps.md#the-poller-at-twice-the-rate) did, and found no gain.
 
 ## Why none stayed
 
