@@ -50,7 +50,7 @@ func Watched(ctx context.Context, dialer *net.Dialer, address string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
-	return &watched{Conn: quiet(conn), opened: time.Now()}, nil
+	return &watched{Conn: conn, opened: time.Now()}, nil
 }
 
 // Within returns Watched in the form that libraries take, with a limit for each address.
