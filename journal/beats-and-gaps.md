@@ -102,7 +102,9 @@ The number of calls that share a message matters more than the protocol does. On
 |---|---|---|
 | HTTP/1.1 keeps calls of up to 16 KiB from net/http, and not 2: µs for 3 KB | 227, 209, 220 | 180, 177, 186 |
 | Messages and packets get a buffer of the right size at once: KB of garbage for 3 KB from the Go client | 37 | 17 |
-| The Go client's system calls do not wake the runtime's monitor: the drill's cores at 25,000 a second | 1.73, 1.58, 1.66 | 1.58, 1.57, 1.66, 1.59 |
+
+**Raw system calls in the Go client lost** ("Keep the Go client's reads and writes from waking the runtime's monitor"). That thread took 7% of the load's profile, and a replica's sockets avoid it.
+But at 25,000 a second the drill took 1.58, 1.57, 1.66 and 1.59 cores with them, against 1.73, 1.58 and 1.66. That is too little to make every caller import them.
 
 ## What stands in the way
 
