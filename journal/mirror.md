@@ -51,6 +51,31 @@ So it meets 5 s with little to spare when everything shares one machine. An entr
 
 With a million accounts and the tables locked for 40 s, the mirror's memory stayed at 1.3 GB.
 
+**On a real disk the lag is still unknown.** Two million accounts ran once with PostgreSQL on a virtual disk, with fsync, 4 GB of buffers and 1 GB of log, and everything on 14 cores of which the host took about 40%.
+The voter itself fell 5 s behind its load, so that run says little: the history stayed 23 to 35 s behind, most of it from the opening of the accounts, and the entries up to 79 s. The last 50 charges had a p99 of 5.9 ms, and the mirror took 2.4 GiB.
+Two runs with five million, on a separate quiet machine of 32 cores, gave no lags. The benchmark waited two minutes for `ready`, and by then the mirror had not loaded the entries that the archive had at its start. It no longer waits for that.
+
+## A change of prices
+
+An upgrade that converts nothing may still redefine a total, and only counting every entry in both versions shows whether it has. The history waited for that: 3 s at five million accounts, and so about 18 s at thirty.
+
+| Design | Verdict |
+|---|---|
+| Compare the two modules' code for the totals | Go's indirect calls reach nearly everything, and prices lie in the same data. Not built |
+| Count a sample, and trust it | It would miss a change that few entries have, for ever. Not built |
+| Count each entry when it is next touched, and sweep the rest | Exact at every instant, but it needs a set of all the keys that were touched, which a rewrite makes as large as the state. Not built |
+| Count a snapshot in the background, and have the history wait only once a difference is found | Chosen. The first 16,384 entries are counted at once, so any common difference is booked with its upgrade. A rare one is booked late, and the position says that it may be |
+
+Eight million small entries and 20 calls a second, on 8 cores that also ran the voter, the archiver and PostgreSQL. Each figure is one upgrade:
+
+| | The history's longest lag | The check took about |
+|---|--:|--:|
+| The history waits | 4.8, 3.9 and 4.2 s | 4 s |
+| In the background, on a quarter of the cores | 1.1, 0.7 and 0.8 s | 12 s |
+
+The usual lag was 0.4 s in both. The wait no longer depends on the number of entries, but thirty million were not run.
+The snapshot lets go of each part once it is counted. A rewrite that overtakes it holds the rest of the old records in memory until then.
+
 ## Keeping the sums right
 
 A key's movements add up to its shares because every change of either the entry or the way of counting is booked.
