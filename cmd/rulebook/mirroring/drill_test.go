@@ -98,7 +98,8 @@ func startBench(t testing.TB, drill []string, settings ...string) *bench {
 	b.archiver = b.start("archiver.log", "rulebook", "archive", "--to", b.vault, "--alarm-after", "1h", "--credentials", operator[0])
 	b.await("archiver.log", "^ready")
 	b.startMirror()
-	b.await("mirror.log", "^ready")
+	// It may not be ready for minutes, if the archive already has millions of entries.
+	b.check(eventually(func() error { return b.query(`SELECT index FROM mirror WHERE origin IS NOT NULL`, new(uint64)) }))
 	return b
 }
 
