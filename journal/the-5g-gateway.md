@@ -80,3 +80,20 @@ These are single runs on a separate machine of 32 cores, with seven voters, 2 mi
 
 What differs is the work. Executing took a mean of 2.1 to 2.8 ms there, where the Go client's runs on a calm host have about 1.2, and the replicas used 15.4 cores against about 11.7.
 `credit_control` is [dearer than the calls that it replaces](what-diameter-costs.md), most of all on busy accounts, whose calls cannot run in parallel. So we kept none of the three ideas.
+
+We also had the four ways take turns on 10 or 12 cores of a busy machine, with three voters and `--lean`. Each cell has every run's worst window of a rewrite, and that window's floor in brackets, in ms. The floors make nearly all of them useless.
+
+| Way in | 15,000 a second | 30,000 a second |
+|---|---|---|
+| Go client | 565 (58), 156 (68), 29 (24) | 427 (94), 413 (75) |
+| `http` | 260 (69), 253 (69), 28 (23) | 294 (71), 696 (71) |
+| `gy` | 181 (70), 429 (62) | 1,946 (82), 6,570 (84) |
+| `chf` | 268 (61), 42 (27) | 1,335 (88), 2,720 (102) |
+
+**What stands in the way:**
+
+- In one voter's profile at 20,000 a second, deciding calls a second time, in their turn, took a quarter of the time of the goroutine that applies batches. Those are the calls on busy accounts. Copying memory was 9% of the whole replica.
+- In an overload, a gateway's calls wait far longer than others': 6,570 ms against 899 for the reads beside them, and 2,892 against 369. We think that the cause is admission control, which gives a gateway with 89% of a site's load the share of one client. That is not tested.
+- The gateway's own profile is flat. Reading JSON is 21% of it.
+
+Three runs of each way on a calm machine, at full rate, are still to be made.

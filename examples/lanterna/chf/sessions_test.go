@@ -15,6 +15,9 @@ const plenty = 1_000_000_000
 
 func TestEveryVersionChargesEachRequestOnceAtEitherGateway(t *testing.T) {
 	for version := 1; version <= model.Latest; version++ {
+		if testing.Short() && version > 1 && version < model.Latest { // Compiling them is most of the cost.
+			continue
+		}
 		t.Run(fmt.Sprint("v", version), func(t *testing.T) {
 			s := newSite(t, fmt.Sprint("v", version), plenty)
 			thrice := func(path string, body object, want string) response {
