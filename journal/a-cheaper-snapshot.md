@@ -120,6 +120,14 @@ No write can be refused for making a record less compressible. A disk with room 
 | Saving a snapshot | 3.6 | 23.9 |
 | `restore` | 7.0, 1.8 GiB | 55.6, 9.7 GiB |
 | `backup` | 8.7, 0.3 GiB | 37.7, 0.3 GiB |
+| `export`, to `.zst` | 72, 0.7 GiB | 370, 0.7 GiB |
+| An observer catches up from an empty disk | 10.0, 1.8 GiB | 70.4, 9.7 GiB |
+| `archive`, until it is ready | 22.3, 1.9 GiB | 143, 9.8 GiB |
+| `verify` | 5.3, 1.7 GiB | 35.8, 9.6 GiB |
+| The voter: its restart, a rehearsal, and serving all those | 112, 2.4 GiB | 301, 10.4 GiB |
+
+Six times the state took 4.3 to 7.9 times as much, which is within this machine's noise of even growth, and a rehearsal stops at its sample. The machine was so crowded that the wall times say nothing: the voter's restart took 2 s and 40 s.
+An export is furthest from the hardware's limit, at 12 µs a record.
 
 This runs it with 100 million, given 80 GB of memory and 45 GB of disk:
 
