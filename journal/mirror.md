@@ -51,8 +51,14 @@ So it meets 5 s with little to spare when everything shares one machine. An entr
 
 With a million accounts and the tables locked for 40 s, the mirror's memory stayed at 1.3 GB.
 
-**On a real disk the lag is still unknown.** Two million accounts ran once with PostgreSQL on a virtual disk, with fsync, 4 GB of buffers and 1 GB of log, and everything on 14 cores of which the host took about 40%.
-The voter itself fell 5 s behind its load, so that run says little: the history stayed 23 to 35 s behind, most of it from the opening of the accounts, and the entries up to 79 s. The last 50 charges had a p99 of 5.9 ms, and the mirror took 2.4 GiB.
+**On a real disk the 5 s have not been shown.** Two million accounts ran twice with PostgreSQL on a virtual disk, with fsync, 4 GB of buffers and 1 GB of log, at 60,000 calls a second. The host took much of the cores' time, and the voter itself fell seconds behind.
+
+| Cores, and the host's share | The history's lag before the upgrades, at most, and at the rewrite's end | Of the entries, at most | Last 50 charges, p99 | Memory |
+|---|--:|--:|--:|--:|
+| 14, about 30% | 30 s, 35 s, 33 s | 79 s | 5.9 ms | 2.4 GiB |
+| 16, 22% | 18 s, 19 s, 11 s | 76 s | 4.1 ms | 2.8 GiB |
+
+In both the mirror was still behind from the opening of the accounts, which ended 35 s before the first upgrade. In the second it went on gaining through the rewrite. A third run was cut short by mistake.
 Two runs with five million, on a separate quiet machine of 32 cores, gave no lags. The benchmark waited two minutes for `ready`, and by then the mirror had not loaded the entries that the archive had at its start. It no longer waits for that.
 
 ## A change of prices
