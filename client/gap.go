@@ -19,9 +19,6 @@ func (c *Client) gapAfter(l *link) time.Duration {
 	if len(l.queue) > 0 {
 		return 0 // the message is full
 	}
-	if len(c.held) > 0 {
-		return 0 // each answer makes room for a call, and answers come in batches already
-	}
 	return min(l.gap, c.waits.usual/2, 2*c.waits.queueing())
 }
 

@@ -25,19 +25,6 @@ func TestTheGapIsWhatTheReplicaAsksUpToHalfAWait(t *testing.T) {
 	}
 }
 
-func TestAClientAtItsLimitLeavesNoGap(t *testing.T) {
-	const gap = 8 * time.Millisecond
-	d := newDesk(t)
-	d.hear(d.link, &api.Answers{GapMicroseconds: uint32(gap.Microseconds()), Limit: 2})
-	d.waits.usual = time.Second
-	for calls, want := range []time.Duration{gap, gap, 0} {
-		d.offer(1)
-		if d.link.fill(new(api.Commands)); d.gapAfter(d.link) != want {
-			t.Errorf("with %d calls, the gap is %v", calls+1, d.gapAfter(d.link))
-		}
-	}
-}
-
 func TestTheGapShrinksWhenWaitsAreLongOnlyByDistance(t *testing.T) {
 	const ms = time.Millisecond
 	d := newDesk(t)

@@ -74,15 +74,16 @@ Among seven voters on one machine, the rule makes no difference that we could me
 
 Each p99 is of only two to four seconds, and those differ by up to a factor of two. We have not timed the new rule on one large voter, or on separate machines.
 
-**But any gap costs a saturated cluster about 6% of its rate.** We repeated the last row with three voters on ten cores of a busy machine, whose host badly disturbed the second run.
+**Any gap may cost a saturated cluster about 6% of its rate.** We repeated the last row with three voters on ten cores of a busy machine, whose host badly disturbed the second run.
 
 | Thousands of answers a second, the mean of seven or eight seconds | Earlier rule | New rule | No gap | No gap for a client at its limit |
 |---|--:|--:|--:|--:|
 | First run | 252 | 238 | 258 | 268 |
 | Second run | 128 | 110 | 133 | 120 |
 
-The two rules ask for the same gap there, so their difference is the noise. A client at its limit sends as its answers come, and those come in batches. So it now leaves only the least gap.
-We did not find how the gap loses that rate. Release 1.4.0 had it too, so it does not explain [the tenth that seemed lost](release-1.5.0-against-1.4.0.md) since then.
+The two rules ask for the same gap there, so their difference is the noise. A client at its limit sends as its answers come, and those come in batches, so it should need no gap ("Leave no gap in a client that is at its limit").
+We took that out again. In one badly disturbed pair of runs, the drill's `least_served` was 0.23 with it and 0.72 without, and we had no quiet machine on which to tell whether that was noise. It is the next thing to measure.
+We did not find how the gap would lose that rate. Release 1.4.0 had it too, so it does not explain [the tenth that seemed lost](release-1.5.0-against-1.4.0.md) since then.
 
 ## Every way in
 
