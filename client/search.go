@@ -164,9 +164,9 @@ func (c *Client) moveTo(l *link) {
 		return
 	}
 	c.followAt, c.compareAt = now, now.Add(jitter(moveEvery))
-	if home := c.preferred[0].Site; left.replica.Site == home && l.replica.Site == home {
+	if wasHome := len(c.preferred) > 0 && left.replica.Site == c.preferred[0].Site; wasHome && l.replica.Site == left.replica.Site {
 		c.returnAt = now.Add(jitter(spell)) // staying away costs nothing
-	} else if left.replica.Site == home {
+	} else if wasHome {
 		c.returnAt = now.Add(jitter(firstReturn))
 	}
 	switch {
