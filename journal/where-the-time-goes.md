@@ -99,3 +99,8 @@ Here the machines are busy, so each must be given less to do. A command costs 12
 - The sweep kept its least pace in an overload that it helped to cause, though the calls themselves were converting enough records.
 - Site A was cut off for 30 s in that second run, and the longest wait was 1.6 s. Its voters then needed 26, 60 and 134 s to catch up, against a limit of 30. A wiped voter fetched the oldest snapshot there was, and needed 186 s.
 - Opening the accounts caused 19 takeovers in 17 s on quiet machines. A leader that woke from a stall often took the lead back from its successor, and once neither won.
+
+## After the first changes
+
+The questions for a second cluster of the same size: does a snapshot in mid-sweep still set the worst window, now that [it copies no index](a-cheaper-snapshot.md)? Does the sweep give way at 300,000 a second?
+Are the takeovers of the opening gone? And how much of the wait on machines whose cores sleep is ours? One machine shows none of these at 30 million accounts.
