@@ -319,6 +319,25 @@ func TestClientsStayAtTheirSiteThroughTheUsualStalls(t *testing.T) {
 	})
 }
 
+// It takes 9 ms to miss the leader, 10 for the election, and 10 for the first batch to reach site C.
+func TestAWaryClusterOrdersTheFarthestCallsAsSoonAsItsHeirHasWon(t *testing.T) {
+	t.Parallel()
+	for seed := range tellingsOf(2) {
+		underLoad(t, 7, seed, func(s *story) {
+			calls := s.load(time.Second)
+			for _, stall := range []string{"r4 50ms", "r5 50ms", "r1 200ms"} {
+				s.runFor(250 * time.Millisecond)
+				*calls = nil
+				s.do("pause " + stall)
+			}
+			s.runFor(400 * time.Millisecond)
+			if gap := slices.Max(waitsOf(*calls)); gap > 35*time.Millisecond {
+				t.Errorf("in telling %d, a call that was due after the stall began waited for %v", seed, gap)
+			}
+		})
+	}
+}
+
 // The leader wakes just as its neighbours give it up, and every packet waits for a core at its receiver.
 func TestALeaderThatWakesInATakeoverLetsItsHeirWin(t *testing.T) {
 	t.Parallel()
