@@ -11,7 +11,7 @@ So its p99 would be the calm one: 24 ms in the simulator, and about 28 on real p
 
 ## How we measured
 
-Our own machine was too disturbed to judge anything: its floor was 35 to 140 ms. So these figures are in the simulator's time, from `BenchmarkNoise`, which also says what each slow call had met.
+Our own machine was nearly always too disturbed to judge anything. So these figures are in the simulator's time, from `BenchmarkNoise`, which also says what each slow call had met.
 It has seven voters, the noise of `noisy-5m.json`, and 24 windows of 5 s. Beside that noise, its hosts have trouble of their own:
 
 | Hosts | Trouble |
@@ -40,7 +40,14 @@ And this is the share of calls that took over 50 ms on quiet hosts, by the stall
 | Before | 4.09% | 0.18% | 0.21% | 0.37% |
 | Now | 0 | 0.04% | 0.01% | 0.11% |
 
-The simulated callers of the first row never return to their site, which is a little worse than the Go client was. **Early offers do not move the p99.** They stay because they spare a fifth to two fifths of the slow calls that meet the leader's stall.
+The simulated callers of the first row never return to their site, which is a little worse than the Go client was.
+
+Early offers at first gained nothing, and real processes showed why: site C's calls still took 53 ms. A new leader sends one empty batch to a voter whose vote is on its way, and then waits. It now sends its first commands too.
+That came after the tables above. It took quiet hosts to 33 and 38 ms, and halved the slow calls that meet the leader's stall. Crowded hosts then had 55 and 83.
+
+**On real processes** we have one usable run, without that last change: 4,000 commands a second for 35 s, on ten cores, with no upgrade. Its floor was 23 to 25 ms, and every answer was right.
+The first window, in which the voters were not yet wary, had 54 ms, and the other six had 36 to 41. There were 30 takeovers, and none failed. Our other runs, of old and new code alike, had floors of 35 to 140 ms and worst windows of 165 to 325.
+So `noisy-5m.json` itself has not been measured with these changes.
 
 ## What the slow calls waited for, and what we did
 
