@@ -46,7 +46,8 @@ Early offers at first gained nothing, and real processes showed why: site C's ca
 That came after the tables above. It took quiet hosts to 33 and 38 ms, and halved the slow calls that meet the leader's stall. Crowded hosts then had 55 and 83.
 
 **On real processes** we have one usable run, without that last change: 4,000 commands a second for 35 s, on ten cores, with no upgrade. Its floor was 23 to 25 ms, and every answer was right.
-The first window, in which the voters were not yet wary, had 54 ms, and the other six had 36 to 41. There were 30 takeovers, and none failed. Our other runs, of old and new code alike, had floors of 35 to 140 ms and worst windows of 165 to 325.
+The first window, in which the voters were not yet wary, had 54 ms, and the other six had 36 to 41. There were 30 takeovers, and none failed. Our other runs had floors of 35 to 140 ms. At that rate their worst windows were 274 and 254 ms, against 324, 292, 273 and 286 before.
+At 12,000 a second with both upgrades, the new code had 821 ms, and the old 167 and 343. In that run the ticks were about 25 ms late, and no voter was ever wary.
 So `noisy-5m.json` itself has not been measured with these changes.
 
 ## What the slow calls waited for, and what we did
