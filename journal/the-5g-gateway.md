@@ -48,13 +48,13 @@ One voter and one gateway shared six busy cores with the drill, at 20,000 comman
 | | The gateway's cores | Median wait |
 |---|--:|--:|
 | Nchf, on the replica's own HTTP/2 server | 1.15, 1.14, 1.27 | 25, 70, 21 ms |
-| Nchf, on net/http (the commit "Try serving the 5G gateway with net/http") | 1.84, 1.68 | 2.8 and 4.8 s: it fell behind |
+| Nchf, on net/http (commit 00d362779) | 1.84, 1.68 | 2.8 and 4.8 s: it fell behind |
 | Diameter, without TLS | 0.80, 0.86 | 36, 21 ms |
 
 ## The waits
 
 The target is a rewrite's worst window within 10 ms of the Go client's. We suspected that a gateway's one connection pays the gap that replicas ask of each client, and that spreading it over the site's voters would help.
-The commit "Try gateways that ignore the gap, spread over their site's voters, or collect less often" has a switch for each idea.
+Commit 17e25d1a4 has a switch for each idea.
 
 These are single runs on a separate machine of 32 cores, with seven voters, 2 million accounts and 60,000 commands a second. **Its host was starved for most of them,** so most floors are far above the usual 26 ms. Each row has its run's best and worst window.
 
