@@ -82,7 +82,8 @@ Each p99 is of only two to four seconds, and those differ by up to a factor of t
 | Second run | 128 | 110 | 133 | 120 |
 
 The two rules ask for the same gap there, so their difference is the noise. A client at its limit sends as its answers come, and those come in batches, so it should need no gap ("Leave no gap in a client that is at its limit").
-We took that out again. In one badly disturbed pair of runs, the drill's `least_served` was 0.23 with it and 0.72 without, and we had no quiet machine on which to tell whether that was noise. It is the next thing to measure.
+We took that out again. In two badly disturbed pairs of runs, the drill's `least_served` was 0.23 and 0.85 with it, and 0.72 and 0.77 without. Other runs of both kinds did not end in time.
+So we could not show that the callers' shares stay fair. It is the next thing to measure.
 We did not find how the gap would lose that rate. Release 1.4.0 had it too, so it does not explain [the tenth that seemed lost](release-1.5.0-against-1.4.0.md) since then.
 
 ## Every way in
