@@ -23,7 +23,7 @@ func newDesk(t *testing.T) *desk {
 	d := &desk{link: &link{close: func() {}}}
 	d.Client = &Client{
 		config: Config{Timeout: time.Hour, MaxOutstanding: 1000}, ctx: t.Context(),
-		calls: map[uint64]*call{}, links: map[string]*link{"": d.link}, current: d.link,
+		calls: map[uint64]*call{}, links: map[string]*link{"": d.link}, current: d.link, preferred: []Replica{{}},
 	}
 	return d
 }
