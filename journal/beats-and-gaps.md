@@ -40,7 +40,7 @@ In the quiet runs it saves 0.5 to 1 core at the higher rate, and no wait, so it 
 
 ## Beats and time slices
 
-A trial build changed its settings every second, in all processes at once ("Trial: switch gaps, beats and time slices every second"). Each figure is the median of five seconds at 60,000 a second.
+A trial build changed its settings every second, in all processes at once (fb7f9699, "Trial: switch gaps, beats and time slices every second"). Each figure is the median of five seconds at 60,000 a second.
 
 | | p99 in a quiet run, ms | Its floor | The machine's busy cores | p99 while the host took two cores |
 |---|--:|--:|--:|--:|
@@ -81,7 +81,7 @@ Each p99 is of only two to four seconds, and those differ by up to a factor of t
 | First run | 252 | 238 | 258 | 268 |
 | Second run | 128 | 110 | 133 | 120 |
 
-The two rules ask for the same gap there, so their difference is the noise. A client at its limit sends as its answers come, and those come in batches, so it should need no gap ("Leave no gap in a client that is at its limit").
+The two rules ask for the same gap there, so their difference is the noise. A client at its limit sends as its answers come, and those come in batches, so it should need no gap (e21588e1, "Leave no gap in a client that is at its limit").
 We took that out again. In two badly disturbed pairs of runs, the drill's `least_served` was 0.23 and 0.85 with it, and 0.72 and 0.77 without. Other runs of both kinds did not end in time.
 So we could not show that the callers' shares stay fair. It is the next thing to measure.
 We did not find how the gap would lose that rate. Release 1.4.0 had it too, so it does not explain [the tenth that seemed lost](release-1.5.0-against-1.4.0.md) since then.
@@ -105,7 +105,7 @@ The number of calls that share a message matters more than the protocol does. On
 | HTTP/1.1 keeps calls of up to 16 KiB from net/http, and not 2: µs for 3 KB | 227, 209, 220 | 180, 177, 186 |
 | Messages and packets get a buffer of the right size at once: KB of garbage for 3 KB from the Go client | 37 | 17 |
 
-**Raw system calls in the Go client lost** ("Keep the Go client's reads and writes from waking the runtime's monitor"). That thread took 7% of the load's profile, and a replica's sockets avoid it.
+**Raw system calls in the Go client lost** (d735c72f, "Keep the Go client's reads and writes from waking the runtime's monitor"). That thread took 7% of the load's profile, and a replica's sockets avoid it.
 But at 25,000 a second the drill took 1.58, 1.57, 1.66 and 1.59 cores with them, against 1.73, 1.58 and 1.66. That is too little to make every caller import them.
 
 ## What stands in the way
