@@ -72,3 +72,33 @@ Each voter also has a calm of its own, since its callers are more than a hundred
 With 2,500 clients and one module, marking took 100 ms of processor time. A third was the stacks of 5,000 goroutines. The interpreter's code adds 16 ms for each module.
 A third of the marking was done by goroutines that allocate, even with the heap far below its goal. Go asks at least 64 KiB of work from each, and every connection's reader allocates inside `crypto/tls`.
 A collection comes every 9 s at 300,000 a second, and every 3 or 4 s in the surge. We changed nothing: rarer collections would leave the worst window as it is.
+
+## The changes, measured
+
+A second trial build switched each change off or on, as above. **The machine's host took one to three cores, and no gain in the p99 is proved.** The sweep was held at 430,000 records a second, with one voter at 300,000 commands.
+
+| | p99, ms | Mean wait to be executed, and executing |
+|---|---|---|
+| Without the first three changes; both had a collection | 47/56, 47/69 | 8.5, 10.7 |
+| With them | 50/46, 49/38, 40/35 | 7.6, 6.6, 6.0 |
+| And an *usher*, which wakes a few writers of answers at a time | 38/43, 37/39 | 6.0, 5.4 |
+| And no longer gap between batches under load | 35/41, 56/42 | 6.9, 7.2 |
+| And both | 34/41, 46/38 | 5.9, 7.0 |
+
+With seven voters the host's share changed too quickly to compare anything, so **the three changes were not told apart.** Compiling at idle priority took 1.5 s or more in place of 0.7, and a price change has one second.
+
+The usher's aim was that workers should not wait in Go's queues behind a batch's thousands of writers. When calm it had 49/40 against 32/38 and 34/43. It is the commit "Wake a few answer writers at a time", which the next removes.
+
+One pair of whole drills followed on the same machine, which had become quiet. They had 20 million accounts, and every answer was right. The later build also has that day's changes to the clients' gap, the snapshots and the calls.
+
+| Windows, ms | Calm, at 300,000 | In the rewrite | In the surge | Memory, GiB |
+|---|--:|--:|--:|--:|
+| ef149bb4 | 78 | 87, 31, 34 | 207, 408, 308 | 11.0 |
+| With the changes | 37 | 62, 46, 37 | 336, 604, 388 | 10.6 |
+
+**Both targets are missed, and the surge was worse.** That run was slower before any sweep too, with a median of 18 ms against 14. One pair cannot say whether that is the machine or a loss.
+
+## What stands in the way
+
+At 300,000 a second the voter uses 13 to 14 of its 16 cores, for about 200,000 messages a second. At 600,000 it uses 15, and its machine lane is busy for over 90% of the time, though the state machine alone does 1.5 million a second on 16 cores.
+A faster or slower sweep changes neither. A message must get cheaper, or the lane's workers must have cores of their own.
