@@ -87,7 +87,7 @@ A second trial build switched each change off or on, as above. **The machine's h
 
 With seven voters the host's share changed too quickly to compare anything, so **the three changes were not told apart.** Compiling at idle priority took 1.5 s or more in place of 0.7, and a price change has one second.
 
-The usher's aim was that workers should not wait in Go's queues behind a batch's thousands of writers. When calm it had 49/40 against 32/38 and 34/43. It is the commit "Wake a few answer writers at a time", which the next removes.
+The usher's aim was that workers should not wait in Go's queues behind a batch's thousands of writers. When calm it had 49/40 against 32/38 and 34/43. It is commit 1886edf3d, "Wake a few answer writers at a time", which the next removes.
 
 One pair of whole drills followed on the same machine, which had become quiet. They had 20 million accounts, and every answer was right. The later build also has that day's changes to the clients' gap, the snapshots and the calls.
 
