@@ -48,7 +48,15 @@ That came after the tables above. It took quiet hosts to 33 and 38 ms, and halve
 **On real processes** we have one usable run, without that last change: 4,000 commands a second for 35 s, on ten cores, with no upgrade. Its floor was 23 to 25 ms, and every answer was right.
 The first window, in which the voters were not yet wary, had 54 ms, and the other six had 36 to 41. There were 30 takeovers, and none failed. Our other runs had floors of 35 to 140 ms. At that rate their worst windows were 274 and 254 ms, against 324, 292, 273 and 286 before.
 At 12,000 a second with both upgrades, the new code had 821 ms, and the old 167 and 343. In that run the ticks were about 25 ms late, and no voter was ever wary.
-So `noisy-5m.json` itself has not been measured with these changes.
+
+`noisy-5m.json`, cut to 2 million accounts and 30 s, then ran in turns on a separate machine of 32 cores. Its host starved it too, so **the target of 50 ms is not shown.** Every answer was right. The new build also had some unrelated changes.
+
+| | Cores' wait for the host, s | Worst window, ms | p50 | Elections |
+|---|--:|--:|--:|--:|
+| Before, e35acbbe5 | 271, 397, 321 | 343, 226, 272 | 29, 49, 32 | 23, 15, 21 |
+| After, a39e914df | 354, 383, 341 | 164, 152, 150 | 41, 43, 38 | 13, 2, 10 |
+
+The p50 rises with the host's wait through all six runs. The few elections suggest that the voters mostly counted as overloaded there, and hid little.
 
 ## What the slow calls waited for, and what we did
 
