@@ -42,7 +42,8 @@ func (r *voting) obstacle() *Unserved {
 		return r.unserved(protocol.NoMajority, "waits for an operator: too many volumes are empty. If the cluster has never served, run `rulebook bootstrap`. "+
 			"Otherwise its data is missing: put the volumes back, or see `rulebook restore --help`")
 	case !quorate && len(silent) == 0 && !r.chase.caughtUp:
-		return r.unserved(protocol.NoMajority, "waits for an operator: too many disks are empty or damaged to rule out a loss. See `rulebook vouch --help`")
+		return r.unserved(protocol.NoMajority, "waits for an operator: too many disks are empty or damaged to rule out a loss. "+
+			"See `rulebook vouch --help`, or `rulebook salvage --help` if most are empty")
 	case r.leaderless() && len(r.shunned()) > 0:
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for an operator: the history of %s contradicts the one that this replica follows. "+
 			"Set that data aside, and start again on an empty disk", strings.Join(r.shunned(), ", ")))
