@@ -65,7 +65,7 @@ func (t *Table) Crowded(accesses []Access) []byte {
 		}
 		crowd := t.crowdOf(a.hash)
 		size := t.arrivals[crowd]
-		if size+len(accesses) <= int(a.vacancies) {
+		if max(size, 0)+len(accesses) <= int(a.vacancies) { // a removal leaves no vacancy in a crowd that is over its limit
 			continue
 		}
 		for j := range accesses {

@@ -24,6 +24,29 @@ func TestACrowdIsCountedInAllItsPartitions(t *testing.T) {
 	}
 }
 
+// Replicas end their blocks in different places, so a refusal must not depend on which removals have been committed.
+func TestACrowdThatIsOverItsLimitTakesNoKeyAfterAFewRemovals(t *testing.T) {
+	table := New(seed, 0)
+	defer table.Close()
+	fill(table, 3*MaxCrowd, 40, 1)
+	table.crowdBits = 1 // as when the crowds widen again
+	tr := &trial{table: table, recorder: table.NewRecorder()}
+	tr.mark(nil)
+	defer tr.undo().Reset()
+	for i := range 40 {
+		tr.write(fmt.Sprintf("%012d", i), tr.recorder.Delete)
+	}
+	for _, removals := range []string{"pending", "committed"} {
+		tr.recorder.Begin(table.Pending())
+		_, _, number := tr.recorder.Get([]byte("new"))
+		tr.recorder.Put(number, nil, 1)
+		if table.Crowded(tr.recorder.End()) == nil {
+			t.Errorf("it takes a key while the removals are %s", removals)
+		}
+		tr.commit(nil)
+	}
+}
+
 func TestPartitionsAsNarrowAsACrowdAreSavedAndSwept(t *testing.T) {
 	table, want := New(seed, 0), model{}
 	defer table.Close()
