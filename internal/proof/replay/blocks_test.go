@@ -52,6 +52,7 @@ func TestBlocksWeatherStorms(t *testing.T) {
 		y := &composeStorm(t, seed, release.Highest).medley
 		maps.Copy(met, y.met)
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { performMedley(t, y, seed, 2+int(seed*5%16), []int{patient, 0, impatient}[seed%3]) })
+		t.Run(fmt.Sprintf("seed=%d/alone", seed), func(t *testing.T) { performMedley(t, y, seed, 1, patient) })
 	}
 	for _, what := range []any{
 		protocol.KeyCollides, protocol.StateFull, protocol.ReceiptsFull, protocol.RecordStuck, protocol.ByProbation, protocol.BySchedule, protocol.ProbationPassed,
