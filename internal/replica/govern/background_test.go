@@ -81,7 +81,7 @@ func TestASweepGivesWayOnlyToWaitsThatItAdds(t *testing.T) {
 			for name, c := range map[string]struct {
 				felt        int // voters
 				least, most float64
-			}{"nobody": {0, 0.7 * usual, usual + 1}, "one voter": {1, 0, usual / 2}, "all": {7, 0, usual / 4}} {
+			}{"nobody": {0, 0.7 * usual, usual + 1}, "one voter": {1, usual / 6, usual / 2}, "all": {7, 0, usual / 4}} {
 				random = rand.New(rand.NewPCG(seed, 0))
 				rate := sweepAmid(func(voter int, rate float64) time.Duration {
 					if voter < c.felt {
