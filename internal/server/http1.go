@@ -16,6 +16,9 @@ const plainBytes, plainWithin = maxHeaderBytes, 100 * time.Millisecond
 // idleBytes is the room that a connection keeps between requests.
 const idleBytes = 2 << 10
 
+// Some clients end a body with a blank line. As net/http does, a connection skips this many such bytes, however they are split.
+const mostBlanks = 4
+
 // serveHTTP1 answers a connection's requests for as long as they are plain calls. From the first that is not, net/http has the connection.
 func (p *port) serveHTTP1(c *conn, first []byte) {
 	unread, open := p.server.servePlainCalls(c, first)
@@ -24,7 +27,7 @@ func (p *port) serveHTTP1(c *conn, first []byte) {
 		return
 	}
 	c.raw.SetDeadline(time.Time{})
-	unread = bytes.TrimLeft(unread, "\r\n") // which some clients send after a body, and net/http skips only after one that it has read
+	unread = bytes.TrimLeft(unread, "\r\n") // which net/http skips only after a body that it has read
 	c.Conn = c.account.HTTP1(&peeked{c.plain, unread})
 	p.http.hand(c)
 }
@@ -44,8 +47,12 @@ func (s *Server) servePlainCalls(c *conn, first []byte) (unread []byte, open boo
 
 	var request h2.Message
 	var due time.Time // for the rest of a request that has begun
+	var blanks int    // that may still be skipped
 	unread = first
 	for moveTo(usual); ; {
+		for ; blanks > 0 && len(unread) > 0 && (unread[0] == '\r' || unread[0] == '\n'); blanks-- {
+			unread = unread[:copy(unread, unread[1:])]
+		}
 		switch length := h1.Parse(unread, &request); {
 		case length == 0, length > plainBytes:
 			return unread, true
@@ -68,7 +75,7 @@ func (s *Server) servePlainCalls(c *conn, first []byte) (unread []byte, open boo
 			if !s.answerPlainCall(c, call) {
 				return nil, false
 			}
-			unread, due = unread[:copy(unread, unread[length:])], time.Time{}
+			unread, due, blanks = unread[:copy(unread, unread[length:])], time.Time{}, mostBlanks
 			if cap(unread) > idleBytes && len(unread) <= idleBytes {
 				moveTo(usual)
 				request = h2.Message{} // whose fields may be as long

@@ -72,7 +72,8 @@ func TestARequestIsAnsweredAsNetHTTPWouldAnswerIt(t *testing.T) {
 	changed := func(old, new string) []string { return []string{strings.Replace(plainCall, old, new, 1)} }
 	with := func(header string) []string { return changed("Host:", header+"\r\nHost:") }
 	requests := [][]string{
-		{plainCall}, {"\r\n" + plainCall}, {plainCall[:9], plainCall[9:]}, {plainCall[:len(plainCall)-1], "}"}, {strings.ReplaceAll(plainCall, "\r", "")},
+		{plainCall}, {"\r\n" + plainCall}, {"\r", "\n" + plainCall}, {"\r\n", "\r\n" + plainCall},
+		{plainCall[:9], plainCall[9:]}, {plainCall[:len(plainCall)-1], "}"}, {strings.ReplaceAll(plainCall, "\r", "")},
 		changed("1.1", "1.0"), changed("localhost", "example.com"), changed("get", "none"), changed("get", "get?integers=strings"), changed("get", "./get"),
 		changed("account", "unknown"), changed(`"ann"`, `"ann,`), changed("18", "0"),
 		with("Origin: https://example.com"), with("Sec-Fetch-Site: cross-site"), with("Connection: close"), with("Expect: 100-continue"),
