@@ -104,3 +104,42 @@ Here the machines are busy, so each must be given less to do. A command costs 12
 
 The questions for a second cluster of the same size: does a snapshot in mid-sweep still set the worst window, now that [it copies no index](a-cheaper-snapshot.md)? Does the sweep give way at 300,000 a second?
 Are the takeovers of the opening gone? And how much of the wait on machines whose cores sleep is ours? One machine shows none of these at 30 million accounts.
+
+The build was 01e65247, and the method was as above. **These machines were quicker than the first eleven:** they opened the accounts in 50 s, and not 75. So the two clusters do not show a gain against each other. Each row is one run, and every answer was right.
+
+| 60,000 a second | Stolen from a voter | Floor, median | p50 | Worst window of the rewrite | Most over its floor there | Slowest command | Rewrite | Elections |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Machines as they came | 0.04 to 1.8 | 33 ms | 17 | **63** | 21 | 134 | 37 s | 0 |
+| Polling, on 7 cores | 0 to 0.17 | 30 | 17 | **42** | 12 | 317 | 47 s | 0 |
+
+A voter wrote a snapshot in mid-sweep in both. In the second, that voter's calls spent 1.2 ms in `queue` and `execute`, like the others', where the first cluster's had 13.
+That run also had three windows of 69 to 102 ms outside the rewrite, with floors of 57 to 69. Its slowest command was in one of those.
+
+| The second run | Took | The limit |
+|---|--:|--:|
+| A typical call | 17 ms | 10.5 ms |
+| The slowest 1%, in the rewrite's median and worst windows | 37 and 42 ms | 20.5 ms |
+| The rewrite, on half, six and all seven of the voters | 47, 47 and 47 s | 2 s |
+
+A voter spent 2.1 cores computing, and 1.2 in the kernel and the tunnel, and left 3.6 idle. The last calls were those of site C, which wait for the distance. Its slower voter added 1 ms.
+
+The ramp to 460,000 a second ran on both builds, on these machines. **It proves nothing about the tail:** from 300,000 on, the network stood still for seconds at a time, so that the floor itself reached 12 s in one run and 3 s in the other. These are the windows whose floor was under 50 ms:
+
+| p50 and p99, ms | ef149bb4 | 01e65247 |
+|---|--:|--:|
+| 300,000, calm | 25 to 27, and 51 to 57 | 32 to 37, and 55 to 77 |
+| 300,000, in the rewrite | 30, and 52 to 81 | 37, and 63 to 64 |
+| 380,000, in the rewrite | 43 to 53, and 82 to 96 | 46, and 75 |
+| 460,000, in the rewrite | 56 to 220, and 116 to 649 | 63 to 73, and 133 to 190 |
+| Takeovers, nearly all while the accounts were opened | 11 | 8 |
+
+The newer build's median is about 7 ms higher at 300,000. The voters' time was the same, and we have not told a cost of the new build from the network's bad minutes.
+In those stalls a few calls waited 11 s while every replica kept up, and so did the probes. That resembles the waits of 20 s that [we had not explained](waits-that-nobody-had-explained.md).
+
+## What stands in the way
+
+- **At 60,000 a second,** the worst window is about twice the limit. The machines and their tunnel account for 10 of its 22 ms over. [Timers, executing and wake-ups](beats-and-gaps.md) add 5, and the rest comes from whichever voter is slowest in those seconds.
+- **The rewrite** is 20 times its limit, by choice: it gives way to callers, and a conversion in the sandbox takes 2 µs.
+- **Above 300,000 a second,** the machine lane is 85 to 98% busy. A call runs [28,000 instructions](what-bounds-a-call.md), and no stage has over a sixth of them.
+- **Cores that sleep** can cost more than all of that. We found no design without privileges that avoids it, so [the manual](../docs/sizing.md#on-virtual-machines) gives the setting.
+- A leader that wakes from a stall still sometimes stands against its successor, under the heavy load of the opening. That settled within 0.3 s each time.
