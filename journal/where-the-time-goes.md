@@ -141,5 +141,5 @@ In those stalls a few calls waited 11 s while every replica kept up, and so did 
 - **At 60,000 a second,** the worst window is about twice the limit. The machines and their tunnel account for 10 of its 22 ms over. [Timers, executing and wake-ups](beats-and-gaps.md) add 5, and the rest comes from whichever voter is slowest in those seconds.
 - **The rewrite** is 20 times its limit, by choice: it gives way to callers, and a conversion in the sandbox takes 2 µs.
 - **Above 300,000 a second,** the machine lane is 85 to 98% busy. A call runs [28,000 instructions](what-bounds-a-call.md), and no stage has over a sixth of them.
-- **Cores that sleep** can cost more than all of that. We found no design without privileges that avoids it, so [the manual](../docs/sizing.md#on-virtual-machines) gives the setting.
+- **Cores that sleep** can cost more than all of that. A replica could keep them awake by spinning, but it would then fill every core of any machine for good, and [that lost](beats-and-gaps.md) on one machine. So [the manual](../docs/sizing.md#on-virtual-machines) gives the setting.
 - A leader that wakes from a stall still sometimes stands against its successor, under the heavy load of the opening. That settled within 0.3 s each time.
