@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -27,9 +28,11 @@ func TestArchivesOfEarlierReleasesOpenWhole(t *testing.T) {
 	})
 }
 
-// lines-hash-to FILE SUM checks the SHA-256 of a file's lines, once they are sorted. It leaves out the mark of an unstored conversion, which earlier releases lacked.
+var laterMarks = regexp.MustCompile(`(?m)(,"provisional":true)?,"layouts":\{"record":\d+\}\}$`)
+
+// lines-hash-to FILE SUM checks the SHA-256 of a file's lines, once they are sorted. It leaves out the mark of an unstored conversion, and the layouts, which earlier releases lacked.
 func linesHashTo(ts *testscript.TestScript, _ bool, args []string) {
-	lines := slices.Sorted(strings.Lines(strings.ReplaceAll(ts.ReadFile(args[0]), `,"provisional":true`, "")))
+	lines := slices.Sorted(strings.Lines(laterMarks.ReplaceAllString(ts.ReadFile(args[0]), "}")))
 	if sum := fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(lines, "")))); sum != args[1] {
 		ts.Fatalf("the %d lines of %s hash to %s", len(lines), args[0], sum)
 	}
