@@ -41,6 +41,37 @@ Three more traps came from that source, and from 3GPP's definition:
 - One edition of the definition spells `UsedUnitContainer` with a capital. A reader that minds case would skip the usage, and answer 200. Ours matches either.
 - A release's 204 has no body in which one entry could fail. So a release with usage that was not charged gets 400, with a list.
 
+## What a lying network found
+
+`TestEachUseIsChargedOnceOrRefusedWhateverTheNetworkDoes` loses, repeats, delays and redates requests, and holds each answer against the account. With some cases by hand, it found that the first design broke its promise in these ways:
+
+| Wrong answer | Cause | Fix |
+|---|---|---|
+| A second event of one identifier and second got the first one's 201 | Only the time's fraction told them apart | A hash of all that it says does |
+| A marked copy with a new time paid again, once the receipt had gone. That held for events, and on a busy account for creates, updates and releases too | The rules know a forgotten request only by its date | See below |
+| A release that was corrected after a 400 paid again, once the account had forgotten the session | The rules charge a dated report of an unknown session | A release has no date |
+| A report that was refused got 200 when it came again after its receipt had gone | The account's trace has neither the hash of an unnumbered update, nor the verdict on an impossible report | The hash goes into an idle entry. A late copy of a report that may have been impossible gets `too_late`, from `gy` too |
+| A redirect by the NRF passed for a registration | HTTP turns the PUT into a GET | Only 307 and 308 are followed |
+
+| For a marked copy, whose date may not be the first one's | Verdict |
+|---|---|
+| Keep every receipt for a day | The quota holds 7 million, and a copy could be later still |
+| Never run it | Safe, and all that a dead gateway lost is refused |
+| Have the rules ignore the date of a marked event | It changes every version of the rules, and a busy account forgets the event anyway |
+| Run it if another of its times shows that any first still has a receipt | It passed the search. But a first that its copy has overtaken, as in a frozen gateway, has another date than the one that the account forgot |
+| **Date every copy by another time that it mentions. With none, send an update with no date, and refuse the rest** | All copies have one date, as in Diameter. An update with no date runs only while its session's numbers show that it is new |
+
+The price is that some usage which used to be charged is now refused: a marked event that has no other time near its own, and the release of a forgotten session.
+
+### Two requests that no gateway can tell apart
+
+- In one past, an SMS function sends an event, which is charged. The answer is lost, and a proxy or the function sends the same bytes again, without the optional mark.
+- In the other, the answer arrives. The subscriber sends a second message within the same tick of the function's clock, and the function gives it no identifier or reference of its own. So it sends the same bytes.
+
+The gateways have received the same bytes at the same times in both. In the first, the right answer is the first one's 201, and no charge. In the second, it is a charge or a refusal.
+A refusal would block a message that was paid for whenever an answer is lost, and would make the advice of a 504 false. A charge would make each such loss pay twice.
+We give the first answer, which is wrong only for a function whose requests nothing tells apart. The same holds, with the roles changed, for a copy that has a new time and no mark: it is all that a new request would be.
+
 ## What a request costs the gateway
 
 One voter and one gateway shared six busy cores with the drill, at 20,000 commands a second, of which 89% went through the gateway. The three took turns.

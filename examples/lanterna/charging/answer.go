@@ -55,11 +55,22 @@ func shorten(reply *tariff.Credit, age time.Duration) {
 }
 
 // reasonOf corrects a decline whose result would tell the peer to forget usage that may never have been charged.
-func reasonOf(r *Request, ran *client.Answer) string {
-	if ran.Reason == "repeated" && ran.Time.Before(time.Unix(int64(r.Made), 0).Add(receiptLife)) {
-		return "too_late" // So new a copy would have found its receipt.
+func (c *Call) reasonOf(ran *client.Answer) string {
+	if ran.Reason != "repeated" {
+		return ran.Reason
+	}
+	// So new a copy would have found its receipt. And the account does not remember whether it believed so large a report.
+	if ran.Time.Before(time.Unix(int64(c.request.Made), 0).Add(receiptLife)) || slices.ContainsFunc(c.Args.Services, mayBeImpossible) {
+		return "too_late"
 	}
 	return ran.Reason
+}
+
+func mayBeImpossible(use tariff.ServiceUse) bool {
+	return slices.ContainsFunc(append([]tariff.Count{{Service: use.Service, Used: use.Used}}, use.Others...), func(c tariff.Count) bool {
+		unit, _ := UnitOf(c.Service)
+		return c.Used > services[unit].believed
+	})
 }
 
 // Answer turns what the rules said into the answer to the request.

@@ -62,14 +62,19 @@ func (x *exchange) chooseLife() (refusal *Answer) {
 		return &Answer{Result: BadDate}
 	}
 	x.life = min(x.life+ahead, longestLife)
+	// The rules know a forgotten request only by its date. With no date, it runs only if its session remembers that it has not.
+	// With no life either, they refuse the first copy if that comes much later.
+	if x.request.Redated {
+		x.Args.Made, x.Args.Kept = 0, 0
+	}
 	return nil
 }
 
 // otherForms returns the calls that an earlier copy of the request may have been: with an earlier date, or at a gateway with another setting for events.
 func (x *exchange) otherForms() (forms []*tariff.CreditRequest) {
-	for earlier := uint32(1); x.request.Redated && earlier <= mostRedated; earlier++ {
+	for earlier := uint32(0); x.request.Redated && earlier <= mostRedated; earlier++ {
 		form := *x.Args
-		form.Made -= earlier
+		form.Made, form.Kept = x.request.Made-earlier, uint32(receiptLife/time.Second)
 		forms = append(forms, &form)
 	}
 	if x.request.Kind != Event || x.Args.Kept == 0 {

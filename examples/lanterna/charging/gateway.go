@@ -261,7 +261,7 @@ func (x *exchange) done(ran client.Answer, err error) {
 	}
 	// An answer that lay unread has set the client's clock back, by at most as long as the attempt took.
 	shorten(&reply, max(0, x.cluster.Now().Sub(ran.Time))+time.Since(x.sent))
-	ran.Reason = reasonOf(x.request, &ran)
+	ran.Reason = x.reasonOf(&ran)
 	answer := x.Answer(&ran, &reply)
 	x.addThresholds(answer, x.config.Threshold)
 	x.answer(answer)

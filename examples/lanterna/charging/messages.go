@@ -38,7 +38,7 @@ type Request struct {
 	Made uint32
 	// Mark, if it is not 0, keeps a request from getting the answer of another that would otherwise make the same call.
 	Mark uint32
-	// Redated is set for a copy that may have the time at which it was sent again, in place of the first one's.
+	// Redated is set for a copy of an update that may have the time at which it was sent again, in place of the first one's.
 	Redated bool
 	// OnlyCopy is set for a request that could have run under another name. It gets an earlier copy's answer, and never runs.
 	OnlyCopy bool

@@ -12,12 +12,14 @@ type service struct {
 	name string
 	// usual is granted when a request names no amount, and most is all that the rules take at once.
 	usual, most int64
+	// believed is the most that the rules take from a report however young its session is.
+	believed int64
 }
 
 var services = [...]service{
-	Octets:  {"data", 1_000_000, 1e12},
-	Events:  {"sms", 1, 1e9},
-	Seconds: {"voice", 60, 1e9},
+	Octets:  {"data", 1_000_000, 1e12, 112_500_000_000},
+	Events:  {"sms", 1, 1e9, 9000},
+	Seconds: {"voice", 60, 1e9, 900},
 }
 
 // UnitOf returns the unit of the service that has a name: data, sms or voice.

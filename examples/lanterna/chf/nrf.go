@@ -51,9 +51,17 @@ func newRegistration(nrf string, at endpoint, security *tls.Config, serves func(
 	id := at.instance()
 	return &registration{
 		url: nrf + "/nnrf-nfm/v1/nf-instances/" + id, profile: at.profile(id), serves: serves, log: log, beat: usualBeat,
-		client:     &http.Client{Timeout: nrfWithin, Transport: &http.Transport{Protocols: protocols, TLSClientConfig: security}},
+		client:     &http.Client{Timeout: nrfWithin, CheckRedirect: checkRedirect, Transport: &http.Transport{Protocols: protocols, TLSClientConfig: security}},
 		registered: prometheus.NewGauge(prometheus.GaugeOpts{Name: "chf_registered", Help: "1 while the NRF takes the gateway's heartbeats."}),
 	}
+}
+
+// checkRedirect follows only 307 and 308. Any other would turn the request into a GET, whose success would pass for a registration.
+func checkRedirect(next *http.Request, earlier []*http.Request) error {
+	if next.Method != earlier[0].Method || len(earlier) > 3 {
+		return http.ErrUseLastResponse
+	}
+	return nil
 }
 
 // instance makes a UUID of the address, so that a gateway which was killed replaces its old profile when it returns.
@@ -74,7 +82,7 @@ func (at endpoint) profile(id string) object {
 		service["apiPrefix"] = at.prefix
 	}
 	profile := object{
-		"nfInstanceId": id, "nfType": "CHF", "nfStatus": "REGISTERED", "heartBeatTimer": int(usualBeat.Seconds()),
+		"nfInstanceId": id, "nfType": "CHF", "heartBeatTimer": int(usualBeat.Seconds()),
 		"nfServiceList": object{name: service}, "nfServices": []object{service}, // the second for an NRF of release 15
 	}
 	switch ip, err := netip.ParseAddr(at.host); {
@@ -122,14 +130,15 @@ func (r *registration) keep(ctx context.Context) {
 
 // renew sends a heartbeat if the NRF knows the gateway, and otherwise the profile.
 func (r *registration) renew(ctx context.Context, known bool) (int, error) {
-	if !known {
-		return r.send(ctx, http.MethodPut, "application/json", r.profile)
-	}
 	status := "REGISTERED"
 	checking, cancel := context.WithTimeout(ctx, r.beat/4)
 	defer cancel()
 	if r.serves(checking) != nil { // New sessions should go to another gateway.
 		status = "UNDISCOVERABLE"
+	}
+	if !known {
+		r.profile["nfStatus"] = status
+		return r.send(ctx, http.MethodPut, "application/json", r.profile)
 	}
 	return r.send(ctx, http.MethodPatch, "application/json-patch+json", []object{{"op": "replace", "path": "/nfStatus", "value": status}})
 }

@@ -19,6 +19,7 @@ func TestTheGatewayStaysRegisteredUntilItStops(t *testing.T) {
 	nrf := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		requests <- fmt.Sprintf("%s %s %s %s %s", r.Proto, r.Method, r.URL.Path, r.Header.Get("Content-Type"), body)
+		w.Header().Set("Location", r.URL.Path)
 		w.WriteHeader(<-statuses)
 		fmt.Fprint(w, `{"heartBeatTimer": 1}`)
 	}))
@@ -55,6 +56,10 @@ func TestTheGatewayStaysRegisteredUntilItStops(t *testing.T) {
 	expect("PATCH", `application/json-patch+json [{"op":"replace","path":"/nfStatus","value":"REGISTERED"}]`, 204, func() { cutOff.Store(true) })
 	expect("PATCH", `"UNDISCOVERABLE"`, 404, func() { cutOff.Store(false) })
 	expect("PUT", `"port":8443`, 201, nothing)
+	expect("PATCH", `"REGISTERED"`, 405, func() { cutOff.Store(true) })
+	expect("PUT", `"nfStatus":"UNDISCOVERABLE"`, 307, nothing)
+	expect("PUT", `"nfStatus":"UNDISCOVERABLE"`, 303, func() { cutOff.Store(false) })
+	expect("PUT", `"nfStatus":"REGISTERED"`, 201, nothing)
 	expect("PATCH", `"REGISTERED"`, 204, stop)
 	expect("DELETE", "", 204, nothing)
 	<-stopped

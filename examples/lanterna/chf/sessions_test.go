@@ -66,7 +66,8 @@ func TestACopyWithALaterTimeIsNeverChargedAgain(t *testing.T) {
 		s.post(nchf.Path, s.redated(identified), "400 CHARGING_FAILED")
 	}
 	s.advance(10 * time.Minute)
-	s.post(session+"/update", s.redated(update), "400 CHARGING_FAILED")
+	s.post(session+"/update", s.redated(update), "200 SUCCESS 1000000") // The session remembers it.
+	s.post(nchf.Path, s.redated(identified), "400 CHARGING_FAILED")
 	s.paid(7, 2)
 }
 
@@ -74,8 +75,16 @@ func TestACopyWhoseFirstWasLostIsCharged(t *testing.T) {
 	s := newSite(t, "v1", plenty)
 	session := s.post(nchf.Path, with(s.request(0, octets(0, 1e6)), marked), "201 SUCCESS 1000000").session
 	s.post(session+"/update", with(s.request(1, octets(1000, 0)), marked), "200 SUCCESS")
-	s.post(nchf.Path, with(s.text(object{"chargingId": 9}), marked), "201 SUCCESS 1")
-	s.paid(1, 1)
+	s.post(nchf.Path, with(s.submitted(9), marked), "201 SUCCESS 1")
+	s.advance(time.Hour)
+	late := s.redated(s.request(2, octets(1000, 1e6)))
+	first := s.post(session+"/update", late, "200 SUCCESS 1000000")
+	s.advance(time.Minute)
+	if got := s.post(session+"/update", s.redated(late), "200 SUCCESS 1000000"); got.receipt != first.receipt {
+		t.Errorf("the copy got %s, and the first %s", got.receipt, first.receipt)
+	}
+	s.post(session+"/release", s.redated(s.request(0, octets(1000, 0))), "204")
+	s.paid(3, 1)
 }
 
 func TestAnotherRequestUnderAUsedNameIsRefused(t *testing.T) {

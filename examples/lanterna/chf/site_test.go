@@ -41,6 +41,7 @@ type site struct {
 	gateways []string
 	turn     int
 	smf      *http.Client
+	others   uint64 // sessions that did not go through the gateways
 }
 
 func newSite(t *testing.T, rules string, money int64) *site {
@@ -66,10 +67,12 @@ func onlyHTTP2() *http.Protocols {
 }
 
 // start completes a server, and returns its address.
-func (s *site) start(g *server) string {
+func (s *site) start(g *server) string { return s.startWith(g, s.cluster) }
+
+func (s *site) startWith(g *server, cluster *client.Client) string {
 	g.log, g.memory = slog.New(slog.DiscardHandler), budget.New(1<<28)
 	terms := charging.Terms{Home: []string{"001"}, Groups: map[uint32]charging.Unit{voiceGroup: charging.Seconds}}
-	g.core = charging.New(s.cluster, charging.Config{Program: "chf", Terms: terms, Limits: charging.Limits{Pending: 1000, Wait: time.Minute}, Threshold: 20, Log: g.log})
+	g.core = charging.New(cluster, charging.Config{Program: "chf", Terms: terms, Limits: charging.Limits{Pending: 1000, Wait: time.Minute}, Threshold: 20, Log: g.log})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(s.T, err)
 	ctx, stop := context.WithCancel(context.Background())
@@ -176,8 +179,18 @@ func (r response) String() string {
 	return text
 }
 
-// post sends a body, as JSON unless it is a string, and checks the response.
+// post sends a body, and checks the response.
 func (s *site) post(path string, body any, want string, header ...string) response {
+	s.Helper()
+	r := s.send(path, body, header...)
+	if r.String() != want {
+		s.Fatalf("%.400s\ngot %v, and not %s:\n%+v", fmt.Sprint(body), r, want, r.Problem)
+	}
+	return r
+}
+
+// send sends a body, as JSON unless it is a string.
+func (s *site) send(path string, body any, header ...string) response {
 	s.Helper()
 	text, err := json.Marshal(body)
 	if must(s.T, err); fmt.Sprintf("%T", body) == "string" {
@@ -199,8 +212,8 @@ func (s *site) post(path string, body any, want string, header ...string) respon
 	if must(s.T, err); r.status != http.StatusNoContent {
 		must(s.T, json.Unmarshal(answer, &r))
 	}
-	if r.String() != want || r.status >= 400 && (got.Header.Get("Content-Type") != problemType || r.Status != r.status) {
-		s.Fatalf("%.400s\ngot %v, and not %s:\n%s", text, r, want, answer)
+	if r.status >= 400 && (got.Header.Get("Content-Type") != problemType || r.Status != r.status) {
+		s.Fatalf("%.400s\ngot a malformed problem: %s", text, answer)
 	}
 	return r
 }

@@ -82,7 +82,7 @@ var ownFaults = map[string]string{
 	"number_reused":  "another request has run with this number",
 	"too_late":       "it came too late to be told from a copy",
 	"bad_services":   "it reports on too many rating groups: send it in parts, under new numbers",
-	charging.NoFirst: "it is marked as a copy, but has no charging identifier or number by which to tell whether the first has run",
+	charging.NoFirst: "it is marked as a copy, and nothing shows whether the first has run",
 }
 
 // resultCodes are those of one entry.

@@ -1,15 +1,17 @@
 package nchf
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
 
 	"example.com/rulebook/examples/lanterna/charging"
 )
@@ -18,11 +20,17 @@ import (
 //
 // Unlike Diameter, a request brings no name for its session or its event, and a copy may have a later time than the first. So:
 //
-//  1. An update or a release is known by its session's reference and its number.
-//  2. An event, or a create that reports usage, is known by its sender, its charging identifier and its number.
-//  3. Any other create is known by all that it says. If a copy says something else, it opens a second session, and charges nothing.
-//  4. An update or a release whose number is 0 is known by its time, and a request that lacks the identifier of rule 2 by all that it says.
+//  1. An update is known by its session's reference and its number.
+//  2. So is a release. It has no date, so the rules charge it only while they remember the session, and know whether it has had one.
+//  3. An event, or a create that reports usage, is known by its sender, its charging identifier and its number.
+//  4. Any other create is known by all that it says. If a copy says something else, it opens a second session, and charges nothing.
+//  5. An update whose number is 0 is known by its time, and a request that lacks the identifier of rule 3 by all that it says.
 //     A copy with a later time would then be charged again. So one that is marked as a copy never runs: it gets the first answer, or is refused.
+//  6. The rules know a request that they have forgotten by its date, so all copies must have the same. Requests of rules 1 and 3 are dated by
+//     another time that they mention. If there is none, a marked update runs without a date, and a marked event or create never runs.
+
+// near keeps a new request's age under the three minutes from which the rules may doubt it.
+const near = 2 * time.Minute
 
 // A reference is a ChargingDataRef. It holds all that a gateway needs to continue a session that another has created.
 type reference struct {
@@ -57,22 +65,54 @@ func (r *Request) identify(b *body, text []byte, stamp time.Time) {
 	}
 	switch {
 	case r.Kind == charging.Initial || r.Kind == charging.Event:
+		s.session, s.created, r.OnlyCopy = hashOf(text), stamp.UnixMilli(), charges && b.Resent
 		if id := b.chargingID(); charges && id != "" {
+			r.Mark = uint32(s.session)
 			s.session = charging.SessionNumber(cmp.Or(b.Consumer.Name, b.Consumer.FQDN, b.Consumer.IPv4, b.Consumer.IPv6) + ";" + id)
-		} else {
-			s.session, r.OnlyCopy = hashOf(text), charges && b.Resent
+			r.OnlyCopy = !r.dateSteadily(b, stamp) && b.Resent
 		}
-		s.created, r.Mark = stamp.UnixMilli(), uint32(stamp.Nanosecond()) // The rules see only whole seconds.
+	case r.Kind == charging.Termination:
+		r.Number, r.Made, r.Mark = cmp.Or(b.Number, math.MaxUint32), 0, local-b.Number
 	case b.Number == 0:
 		age := stamp.UnixMilli() - s.created
 		if stamp.Nanosecond() == 0 { // With so coarse a clock, the containers' numbers tell the requests of one second apart.
 			age += 1 + int64(local%999)
 		}
 		r.Number, r.Mark, r.OnlyCopy = numberAfter(age), uint32(hashOf(text)), charges && b.Resent
+		if charges { // The account remembers a request by its entries. This idle one tells it from another of the same number, once the receipt has gone.
+			r.Services = append(r.Services, charging.Service{Group: r.Services[0].Group, Part: 2<<32 + uint64(r.Mark)})
+		}
 	default:
-		r.Mark, r.Redated = local-b.Number, b.Resent // Under a number that is used again, other containers are no copy.
+		r.Mark = local - b.Number // Under a number that is used again, other containers are no copy.
+		r.Redated = !r.dateSteadily(b, stamp) && b.Resent
 	}
 	r.Session, r.Name = s.session, strconv.FormatUint(s.session, 16)+"-"+s.number+"-"+s.imsi
+}
+
+// dateSteadily dates a request by the latest other time that it mentions, which its copies repeat. It reports false unless that is near the request's own.
+// If it is near a copy's, it was near the first one's too, which lies between them.
+func (r *Request) dateSteadily(b *body, stamp time.Time) bool {
+	var latest time.Time
+	note := func(text string) {
+		if text == "" {
+			return
+		}
+		if at, err := timeOf(text); err == nil && at.After(latest) {
+			latest = at
+		}
+	}
+	for _, e := range r.entries {
+		note(e.Used.closed)
+	}
+	if r.Kind != charging.Update {
+		note(orZero(b.SMS).Submitted)
+		note(orZero(b.PDU).Session.Began)
+	}
+	if latest.Unix() < 1 || stamp.Sub(latest).Abs() > near {
+		return false
+	}
+	r.Made = uint32(latest.Unix())
+	return true
 }
 
 func (b *body) chargingID() string {
@@ -93,23 +133,58 @@ func (b *body) chargingID() string {
 }
 
 // numberAfter numbers a request by its session's age. It counts milliseconds for 24 days, and then tenths of a second for six years.
+// The highest number is left for the release.
 func numberAfter(milliseconds int64) uint32 {
 	const fine = 1 << 31
 	if milliseconds > fine {
 		milliseconds = fine + (milliseconds-fine)/100
 	}
-	return uint32(min(max(milliseconds, 1), math.MaxUint32))
+	return uint32(min(max(milliseconds, 1), math.MaxUint32-1))
 }
 
 // hashOf hashes a body that has been read, without its mark as a copy, and gives the same however a proxy has spaced or ordered it.
 func hashOf(text []byte) uint64 {
-	var members map[string]jsontext.Value
-	json.Unmarshal(text, &members)
-	for name := range members {
-		if strings.EqualFold(name, "retransmissionIndicator") {
-			delete(members, name)
+	return hashOfNext(jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))) // Those were refused already.
+}
+
+func hashOfNext(in *jsontext.Decoder) uint64 {
+	kind := in.PeekKind()
+	if kind != '{' && kind != '[' {
+		value, _ := in.ReadValue()
+		if kind == '"' {
+			value = unquoted(value)
+		}
+		return join(uint64(kind), xxh3.Hash(value))
+	}
+	sum, outermost := uint64(kind), in.StackDepth() == 0
+	in.ReadToken()
+	for next := in.PeekKind(); next != '}' && next != ']' && next != 0; next = in.PeekKind() {
+		if kind == '[' {
+			sum = join(sum, hashOfNext(in))
+			continue
+		}
+		name, _ := in.ReadValue()
+		name = unquoted(name)
+		marks := outermost && bytes.EqualFold(name, []byte("retransmissionIndicator"))
+		if member := join(xxh3.Hash(name), hashOfNext(in)); !marks {
+			sum += member
 		}
 	}
-	text, _ = json.Marshal(members, json.Deterministic(true), jsontext.ReorderRawObjects(true))
-	return charging.SessionNumber(string(text))
+	in.ReadToken()
+	return sum
+}
+
+func unquoted(text []byte) []byte {
+	if bytes.IndexByte(text, '\\') < 0 {
+		return bytes.Trim(text, `"`)
+	}
+	text, _ = jsontext.AppendUnquote(nil, text)
+	return text
+}
+
+func join(a, b uint64) uint64 {
+	var both [16]byte
+	binary.LittleEndian.PutUint64(both[:], a)
+	binary.LittleEndian.PutUint64(both[8:], b)
+	return xxh3.Hash(both[:])
 }

@@ -74,3 +74,19 @@ func BenchmarkTranslation(b *testing.B) {
 		})
 	}
 }
+
+func TestABodysHashKeepsAllButItsSpellingAndItsMark(t *testing.T) {
+	seen := map[uint64]int{}
+	for i, alike := range [][]string{
+		{`{"a":1,"b":{"c":"x","d":[1,2]}}`, ` {"b": {"d": [1, 2], "\u0063": "\u0078"}, "RetransmissionIndicator": true, "a": 1} `},
+		{`{"a":1,"b":{"c":"x","d":[2,1]}}`}, {`{"a":"1","b":{"c":"x","d":[1,2]}}`}, {`{"a":1,"b":{"c":"x"},"d":[1,2]}`},
+		{`{"a":1,"b":2}`}, {`{"a":2,"b":1}`}, {`{"a":{}}`}, {`{"a":[]}`}, {`{"a":[[]]}`}, {`{"a":null}`}, {`{"a":""}`}, {`{"a":"\""}`},
+		{`{"a":{"retransmissionIndicator":true}}`}, {`{}`, `{"retransmissionIndicator":false}`},
+	} {
+		hash := hashOf([]byte(alike[0]))
+		if earlier, found := seen[hash]; found || hashOf([]byte(alike[len(alike)-1])) != hash {
+			t.Errorf("%s differ, or are taken for case %d", alike, earlier)
+		}
+		seen[hash] = i
+	}
+}

@@ -66,10 +66,12 @@ type details struct {
 		EUTRA location `json:"eutraLocation"`
 	} `json:"userLocationinfo"`
 	Session struct {
-		Serving plmn `json:"servingCNPlmnId"`
+		Serving plmn   `json:"servingCNPlmnId"`
+		Began   string `json:"startTime"`
 	} `json:"pduSessionInformation"`
 
 	MessageType string `json:"sMMessageType"`
+	Submitted   string `json:"submissionTime"`
 	Originator  struct {
 		SUPI string `json:"originatorSUPI"`
 		GPSI string `json:"originatorGPSI"`
@@ -100,7 +102,8 @@ type (
 	containers struct {
 		charging.Units // their sum
 		any            bool
-		last           int64 // the localSequenceNumber of the last
+		last           int64  // the localSequenceNumber of the last
+		closed         string // its triggerTimestamp
 	}
 )
 
@@ -119,7 +122,7 @@ func (l *entries) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 // UnmarshalJSONFrom is called by package json.
 func (l *containers) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	return eachOf(in, func(c *counters) error {
-		l.any, l.last = true, c.Number
+		l.any, l.last, l.closed = true, c.Number, c.Closed
 		c.addTo(&l.Units)
 		return nil
 	})
@@ -153,6 +156,7 @@ type counters struct {
 	Down    *uint64 `json:"downlinkVolume"`
 	Events  *uint64 `json:"serviceSpecificUnits"`
 	Number  int64   `json:"localSequenceNumber"`
+	Closed  string  `json:"triggerTimestamp"`
 }
 
 func (c *counters) addTo(u *charging.Units) {
@@ -222,7 +226,7 @@ func (r *Request) readPath(path string) *Problem {
 }
 
 func (r *Request) read(b *body, text []byte) *Problem {
-	stamp, err := time.Parse(time.RFC3339, strings.ToUpper(b.Stamp))
+	stamp, err := timeOf(b.Stamp)
 	switch {
 	case b.Consumer == nil:
 		return missing("/nfConsumerIdentification")
@@ -242,6 +246,8 @@ func (r *Request) read(b *body, text []byte) *Problem {
 	r.identify(b, text, stamp)
 	return nil
 }
+
+func timeOf(text string) (time.Time, error) { return time.Parse(time.RFC3339, strings.ToUpper(text)) }
 
 // readParties finds who is charged, for which service, and in which country. A session's reference has what a later request leaves out.
 func (r *Request) readParties(b *body) *Problem {

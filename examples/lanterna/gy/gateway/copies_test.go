@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -58,5 +59,50 @@ func TestOnlyACopyGets2001UnderAUsedNumber(t *testing.T) {
 	report(charging.Update, 2, s.Now())
 	if other, copied := report(charging.Update, 0, s.Now()), report(charging.Update, 1, first); other != diam.UnableToComply || copied != diam.Success {
 		t.Errorf("another request got %d, and a copy %d", other, copied)
+	}
+}
+
+func TestALateCopyOfAReportThatWasRefusedGetsNo2001(t *testing.T) {
+	s := newSite(t, release.Highest, 0)
+	made := s.Now()
+	for context, most := range map[string]charging.Units{
+		credit.SMS: charging.Amount(9000, charging.Events), credit.IMS: charging.Amount(900, charging.Seconds), credit.PacketData: charging.Amount(112_500_000_000, charging.Octets),
+	} {
+		tooMuch := most
+		for unit := range charging.Money {
+			if most.Names(unit) {
+				tooMuch.Add(1, unit)
+			}
+		}
+		send := func(kind charging.Kind, number uint32, used charging.Units) credit.Answer {
+			one := credit.Service{Label: credit.RatingGroup(1), Used: used}
+			r := credit.Request{Session: context, Kind: kind, Number: number, Subscriber: payer, Context: context, Services: []credit.Service{one}, Made: uint32(made.Unix())}
+			s.peer.Send(r.Message(smsc))
+			return <-s.answers
+		}
+		send(charging.Initial, 0, charging.Units{})
+		if believed, refused := send(charging.Update, 1, most), send(charging.Update, 2, tooMuch); believed.Grants[0].Result != 2001 || refused.Grants[0].Result != 5031 {
+			t.Fatalf("in %s, the reports got %+v and %+v", context, believed, refused)
+		}
+		send(charging.Update, 3, charging.Units{})
+		s.advance(10 * time.Minute)
+		if believed, refused := send(charging.Update, 1, most), send(charging.Update, 2, tooMuch); believed.Result != 2001 || refused.Result != 5012 {
+			t.Errorf("in %s, the copies got %+v and %+v", context, believed, refused)
+		}
+		made = s.Now()
+	}
+}
+
+func TestARequestInDoubtGetsNoAnswer(t *testing.T) {
+	s := newSite(t, release.Highest, 0)
+	s.text(charging.Event, "first", s.Now())
+	stopping, stop := context.WithCancel(t.Context())
+	s.muted.Store(new(func() {
+		s.cluster.Close()
+		stop()
+	}))
+	context.AfterFunc(s.gateway.DrainAfter(stopping), s.peer.Disconnect)
+	if got := s.text(charging.Event, "second", s.Now()); got.Result != 0 {
+		t.Errorf("the request that was charged got %d %s", got.Result, got.Reason)
 	}
 }

@@ -84,3 +84,15 @@ func TestAReportIsChargedInTheUnitOfItsGrantAfterAChange(t *testing.T) {
 		}
 	}
 }
+
+// Release 1.4.0's guide promises 5031 for such a report, and 4010 would say that it was charged.
+func TestAnImpossibleReportInALongRequestGets5031(t *testing.T) {
+	s := newSession(t, credit.IMS, 6_000_000)
+	s.send(charging.Initial, 0, entry(u32(avp.RatingGroup, 1), wants(10)))
+	entries := []*diam.AVP{entry(u32(avp.RatingGroup, 1), used(10), wants(10)), entry(u32(avp.RatingGroup, 3), used(1e6), wants(10))}
+	idle := slices.Repeat([]*diam.AVP{entry(u32(avp.RatingGroup, 2))}, 300)
+	s.expect(append([]uint32{2001, 4010, 5031}, slices.Repeat([]uint32{2001}, 300)...), charging.Update, 1, append(entries, idle...)...)
+	if got := s.account().VoiceUsed; got != 10 {
+		t.Errorf("%d s were charged", got)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -34,6 +37,22 @@ type site struct {
 	peer    *diameter.Conn
 	answers chan credit.Answer
 	gateway *charging.Gateway
+	// muted, once it is set, is called in place of the ledger's answers.
+	muted atomic.Pointer[func()]
+}
+
+type ledger struct {
+	*servertest.Manual
+	site *site
+}
+
+func (l ledger) SubmitAll(calls order.Bundle) { servertest.OneByOne(calls, l.Submit) }
+
+func (l ledger) Submit(command []byte, done func(machine.Receipt, error)) {
+	if muted := l.site.muted.Load(); muted != nil {
+		done = func(machine.Receipt, error) { (*muted)() }
+	}
+	l.Manual.Submit(command, done)
 }
 
 const payer = "447700900001"
@@ -48,7 +67,7 @@ func newSiteOn(t *testing.T, rules string, level int, keepEvents time.Duration) 
 	module, err := build.Module(t.Context(), rules)
 	must(t, err)
 	s := &site{T: t, Manual: servertest.StartManual(t, level, false, module), answers: make(chan credit.Answer, 1)}
-	s.cluster, err = client.New(client.Addresses(s.Serve(s.Manual)))
+	s.cluster, err = client.New(client.Addresses(s.Serve(ledger{s.Manual, s})))
 	must(t, err)
 	t.Cleanup(s.cluster.Close)
 	s.call("open", "")

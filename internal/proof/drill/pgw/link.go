@@ -53,6 +53,7 @@ type link struct {
 	open   dialer
 	people workload.Population
 	method *client.Method
+	nchf   bool // the gateways are 5G's, which give the rules no date for a release
 
 	// All the load's lanes send on every link. If they took mu, the reader would get one turn in a dozen, and answers would pile up.
 	numbering sync.Mutex
@@ -84,8 +85,8 @@ type call struct {
 	due      time.Time // when the next attempt is
 }
 
-func newLink(open dialer, people workload.Population, method *client.Method, name uint32) *link {
-	return &link{open: open, people: people, method: method, calls: map[uint32]*call{}, sessions: NewSessions(uint32(name))}
+func newLink(open dialer, nchf bool, people workload.Population, method *client.Method, name uint32) *link {
+	return &link{open: open, nchf: nchf, people: people, method: method, calls: map[uint32]*call{}, sessions: NewSessions(uint32(name))}
 }
 
 // connect returns once every gateway is up, and keeps them so until ctx ends.
@@ -183,7 +184,9 @@ func (l *link) send(r *load.Request, done func(load.Result)) {
 	l.numbering.Lock()
 	defer l.numbering.Unlock()
 	r.Op = l.sessions.Next(r.Op)
-	r.Op.Made = uint32(time.Now().Unix())
+	if !l.nchf || r.Op.Step != workload.Termination {
+		r.Op.Made = uint32(time.Now().Unix())
+	}
 	r.Args = l.people.Args(r.Op)
 	l.queue(&call{Request: r, done: done})
 }

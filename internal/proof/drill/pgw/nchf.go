@@ -1,6 +1,7 @@
 package pgw
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -98,7 +99,7 @@ func referenceOf(r *credit.Request, args *model.CreditControlArgs) string {
 
 // bodyOf writes about as much as an SMF would, whether or not the gateway reads it.
 func bodyOf(r *credit.Request, args *model.CreditControlArgs, again bool) []byte {
-	use, stamp := args.Services[0], time.Unix(int64(r.Made), 0).UTC().Format(time.RFC3339)
+	use, stamp := args.Services[0], time.Unix(cmp.Or(int64(r.Made), time.Now().Unix()), 0).UTC().Format(time.RFC3339)
 	consumer, id, _ := strings.Cut(r.Session, ";")
 	out := make([]byte, 0, 1024)
 	add := func(texts ...string) {
@@ -123,7 +124,7 @@ func bodyOf(r *credit.Request, args *model.CreditControlArgs, again bool) []byte
 		add(`,"usedUnitContainer":[{"quotaManagementIndicator":"ONLINE_CHARGING","triggers":[{"triggerType":"QUOTA_THRESHOLD","triggerCategory":"IMMEDIATE_REPORT"}],`,
 			`"triggerTimestamp":"`, stamp, `","`, counter, `":`, strconv.FormatInt(use.Used, 10), `,"localSequenceNumber":`, strconv.Itoa(int(r.Number)), `}]`)
 	}
-	add(`}],"pDUSessionChargingInformation":{"sMFchargingId":"`, id, `","pduSessionInformation":{"pduSessionID":1,"pduType":"IPV4","ratType":"NR","dnnId":"internet",`,
+	add(`}],"pDUSessionChargingInformation":{"sMFchargingId":"`, id, `","pduSessionInformation":{"pduSessionID":1,"pduType":"IPV4","ratType":"NR","dnnId":"internet","startTime":"`, stamp, `",`,
 		`"servingCNPlmnId":{"mcc":"`, r.Network[:3], `","mnc":"`, r.Network[3:], `"}}}`)
 	switch use.Service {
 	case "sms":

@@ -67,7 +67,7 @@ func (w *Way) connectSite(ctx context.Context, number int, config client.Config)
 	}
 	links := make([]*link, linksPerSite)
 	for i := range links {
-		links[i] = newLink(open, w.People, method, uint32(number*linksPerSite+i))
+		links[i] = newLink(open, w.Nchf, w.People, method, uint32(number*linksPerSite+i))
 		if err := links[i].connect(ctx, w.Gateways[config.Site]); err != nil {
 			return nil, err
 		}
