@@ -109,6 +109,9 @@ func (r *Request) ProblemOf(a *charging.Answer) *Problem {
 	case charging.InDoubt, charging.Stale:
 		return &Problem{Status: http.StatusGatewayTimeout, Cause: "TIMED_OUT_REQUEST", Detail: "the request may have been charged, and it is safe to send it again unchanged: " + a.Reason}
 	}
+	if r.Kind == charging.Termination && r.sequence == 0 && a.Reason == "id_reused" { // All such releases of a session have one id.
+		return &Problem{Status: http.StatusNotFound, Cause: noContext, Detail: "the session has had another release, and this one charged nothing"}
+	}
 	p := refusals[a.Result]
 	if p.Detail = a.Reason; ownFaults[a.Reason] != "" {
 		p = Problem{Status: http.StatusBadRequest, Cause: chargingFailed, Detail: a.Reason + ": this copy charged nothing, because " + ownFaults[a.Reason]}
