@@ -23,9 +23,10 @@ That needs each row's line afterwards. Reading the file twice would rule out pip
 - An empty or null number is rejected. A field that is left out is zero, since few systems have all of Lanterna's 28, but the import counts each.
 - A column that names nothing stops the import. A sheet only warns of one, but here a misspelt `balance` would zero every account.
 - A tester imported an export of v2 under v3, which took its millionths for billionths, and only said that `rollover` was left out. An export gives every field, so above layout 1 such a line is now rejected.
-  Two layouts with the same fields still look alike. That needs a mark in each exported line, and is an open bug.
+  Two layouts with the same fields still looked alike, so [each line now names its layouts](bugs/an-export-of-another-layout-is-misread.md).
 - Without `--rejects`, one bad row leaves no cluster.
-- Kept old rows are counted and left out. A first version has no table for them, and rejecting their entries would make most exports after a rewrite useless.
+- Kept old rows were at first left out with a notice. They are the only way back from a wrong conversion, so the import now fails unless `--discard` names them. Rejecting their entries would have made a cluster that lacks most accounts.
+  Carrying them over is an open bug. A table of old rows takes its schema from the version that wrote it, which a new cluster lacks, and an export holds values and no schemas. From `{"balance":5}` nobody can tell an int32 from an int64, which a mending conversion must declare exactly. So it needs the schemas in the export, and a new form of the catalog.
 - `--pause` is off, since a forgotten pause would stop the renewals of idle accounts. The overdue timers are counted before any replica starts.
 
 CSV goes through the sheets' own reader of cells, on a moving window, so both take the same spellings. Of 118 variants of two samples, none was misread. Times with a space in place of the T were refused at first, and are now read, since PostgreSQL writes them.

@@ -29,6 +29,7 @@ type importing struct {
 	Import  string   `placeholder:"FILE" help:"Start with the entries of an export, or of JSON lines or CSV. A name that ends in .gz or .zst is decompressed."`
 	Expect  []string `sep:"none" placeholder:"TOTAL=N" help:"Make no cluster unless the imported entries have just this total. Give one for each."`
 	Layout  []string `placeholder:"[TABLE=]N" help:"The layout of a table's rows in the file, or of its records, if its lines do not say. Exports of release 1.4.0 and before do not."`
+	Discard []string `placeholder:"TABLE@N" help:"Leave out these old rows, which a migration had kept. A new cluster cannot hold them."`
 	Rejects string   `placeholder:"FILE" help:"Write each bad row here, with its line and reason, and import the rest. Otherwise a bad row leaves no cluster."`
 
 	expected map[string]*big.Int
@@ -42,8 +43,8 @@ const shownRejects = 10
 // filler checks the flags, and returns nil if there is nothing to import.
 func (c *importing) filler(ctx context.Context, out *output, pause bool) (node.Filler, error) {
 	if c.Import == "" {
-		if len(c.Expect)+len(c.Layout) > 0 || c.Rejects != "" {
-			return nil, errors.New("--expect, --layout and --rejects go with --import")
+		if len(c.Expect)+len(c.Layout)+len(c.Discard) > 0 || c.Rejects != "" {
+			return nil, errors.New("--expect, --layout, --discard and --rejects go with --import")
 		}
 		return nil, nil
 	}
@@ -126,7 +127,7 @@ func (c *importing) read(ctx context.Context, out *output, m *machine.Machine, l
 	lines, shown, shownAt := json.NewEncoder(rejects), 0, time.Now()
 	lines.SetEscapeHTML(false)
 	c.summary, err = importer.Read(ctx, m, text, importer.Options{
-		Loader: loader, Now: time.Now(), Layouts: c.layouts, Totalled: len(c.expected) > 0,
+		Loader: loader, Now: time.Now(), Layouts: c.layouts, Discard: trimmed(c.Discard),
 		Reject: func(r importer.Reject) error {
 			if shown++; shown <= shownRejects {
 				out.say("line %d: %s", r.Line, r.Reason)

@@ -31,7 +31,7 @@ type Summary struct {
 	Overdue map[string]uint64 `json:"overdue,omitempty"`
 	// Missing counts how often each field, such as record.email, was left out, and so is zero.
 	Missing map[string]uint64 `json:"missing,omitempty"`
-	// OldRows counts those that an upgrade had kept, such as record@1. A new cluster has no place for them.
+	// OldRows counts, by table, those that were discarded.
 	OldRows map[string]uint64 `json:"old_rows,omitempty"`
 }
 
@@ -49,8 +49,8 @@ type Options struct {
 	Now    time.Time // by which timers are overdue
 	// Layouts are the operator's word for those of the file's rows, by table. Only lines that name none need it.
 	Layouts map[string]uint32
-	// Totalled says that the operator will compare the totals with those that the file should have.
-	Totalled bool
+	// Discard names the tables of old rows, such as record@1, that may be left out.
+	Discard []string
 	// Reject and Progress are called on one goroutine at a time. An error from Reject ends the import.
 	Reject   func(Reject) error
 	Progress func(rows uint64)
@@ -178,7 +178,7 @@ func (im *importer) store(rows []row) error {
 		if r.flaw == nil {
 			r.flaw = im.machine.Import(r.record)
 		}
-		if errors.Is(r.flaw, machine.ErrOverQuota) || errors.Is(r.flaw, ErrLayout) && im.summary.Entries == 0 { // The rest of the file would fare no better.
+		if errors.Is(r.flaw, machine.ErrOverQuota) || errors.Is(r.flaw, ErrOldRows) || errors.Is(r.flaw, ErrLayout) && im.summary.Entries == 0 { // The rest of the file would fare no better.
 			return fmt.Errorf("line %d: %w", r.Line, r.flaw)
 		}
 		if r.flaw == nil {

@@ -21,6 +21,7 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/settings"
 	_ "example.com/rulebook/internal/proof/cache"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -66,7 +67,7 @@ func (c *club) take(t *testing.T, file io.Reader, limits settings.Limits, o Opti
 	r.Machine = must(machine.New(genesis, machine.Options{Loader: c}))
 	t.Cleanup(r.Close)
 	r.Summary, r.err = Read(t.Context(), r.Machine, file, Options{
-		Layouts: o.Layouts, Totalled: o.Totalled,
+		Layouts: o.Layouts, Discard: o.Discard,
 		Loader: c, Now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), Progress: func(uint64) {},
 		Reject: func(reject Reject) error {
 			r.rejects = append(r.rejects, fmt.Sprint(reject.Line, ": ", reject.Reason))
@@ -118,10 +119,39 @@ func TestAnExportComesBackTheSame(t *testing.T) {
 }
 
 func TestWhatIsLeftOutIsCounted(t *testing.T) {
-	r := importWhole(t, `{"key":"a","record":{"balance":1,"name":null,"active":true,"rate":0,"address":{},"tags":[],"sponsor":""},"tables":{"record@1":{"x":1},"visits":[{},{}]},`+
-		`"timers":{"renew":{"due":"2026-03-01T00:00:00Z","failed_under":3}},"provisional":true}`)
+	r := theClub().take(t, strings.NewReader(`{"key":"a","record":{"balance":1,"name":null,"active":true,"rate":0,"address":{},"tags":[],"sponsor":""},"tables":{"record@1":{"x":1},"visits":[{},{}]},`+
+		`"timers":{"renew":{"due":"2026-03-01T00:00:00Z","failed_under":3}},"provisional":true,"layouts":{"record":1,"visits":1}}`), settings.Limits{}, Options{Discard: []string{"record@1"}})
+	if r.err != nil || r.rejects != nil {
+		t.Fatalf("it got %v, and the rejects %q", r.err, r.rejects)
+	}
 	if got := fmt.Sprint(r.Missing, r.OldRows, r.Overdue); got != "map[record.address.city:1 record.name:1 visits.rows.at:2] map[record@1:1] map[renew:1]" {
 		t.Errorf("the summary has %s", got)
+	}
+}
+
+// withOldRows is an export of finer's layout 2, after a migration that kept the rows of layout 1.
+const withOldRows = `{"key":"a","record":{"balance":1000},"layouts":{"record":2}}
+{"key":"b","record":{"balance":5000},"tables":{"record@1":{"balance":5}},"layouts":{"record":2}}
+`
+
+func TestOldRowsAreLeftOutOnlyOnTheOperatorsWord(t *testing.T) {
+	for _, discard := range [][]string{nil, {"record@2"}} {
+		if r := finerClub().take(t, strings.NewReader(withOldRows), settings.Limits{}, Options{Discard: discard}); !errors.Is(r.err, ErrOldRows) {
+			t.Errorf("with %q discarded, it got %v and %+v", discard, r.err, r.Summary)
+		}
+	}
+}
+
+func TestAnExportWithOldRowsComesBackTheSame(t *testing.T) {
+	if known.Bug(t, "cannot hold the old rows") {
+		return
+	}
+	r := finerClub().take(t, strings.NewReader(withOldRows), settings.Limits{}, Options{})
+	if r.err != nil {
+		t.Fatal(r.err)
+	}
+	if got := r.exported(t); got != withOldRows {
+		t.Errorf("it came back as\n%s", got)
 	}
 }
 
@@ -276,7 +306,6 @@ func TestAnExportOfAnotherLayoutWithTheSameFieldsIsNotMisread(t *testing.T) {
 		{finerClub(), unmarked + `,"layouts":{"record":3}}`, Options{}, false},
 		{finerClub(), unmarked + `,"layouts":{}}`, Options{}, false},
 		{finerClub(), unmarked + `}`, Options{}, false},
-		{finerClub(), unmarked + `}`, Options{Totalled: true}, false},
 		{finerClub(), unmarked + `}`, word("record", 1), false},
 		{finerClub(), unmarked + `}`, word("record", 2), true},
 		{finerClub(), `{"key":"a","balance":5000}`, Options{}, true},
@@ -286,7 +315,8 @@ func TestAnExportOfAnotherLayoutWithTheSameFieldsIsNotMisread(t *testing.T) {
 		{theClub(), card + `}`, Options{}, false},
 		{theClub(), card + `}`, word("record", 1), false},
 		{theClub(), card + `}`, word("card", 1), true},
-		{theClub(), card + `}`, Options{Totalled: true}, true},
+		{theClub(), unmarked + `}`, Options{}, false}, // A later layout may have fewer fields.
+		{theClub(), strings.ReplaceAll(card, ":", ": ") + `}`, Options{}, false},
 	} {
 		r := c.rules.take(t, strings.NewReader(c.line), settings.Limits{}, c.o)
 		if c.imported && (r.err != nil || r.Entries != 1) || !c.imported && !errors.Is(r.err, ErrLayout) {

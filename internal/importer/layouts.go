@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -47,21 +46,29 @@ func (p *parser) checkNamed(name string, value []byte) error {
 	return nil
 }
 
-// checkUnnamed refuses the latest line if one of its rows could be of another layout.
-// A table in layout 1 has had no other, so there the line must be just as an export would have it, and the totals will do for the operator's word.
-func (p *parser) checkUnnamed(line []byte, flat bool) error {
+// checkUnnamed refuses the latest line if one of its rows could be of another layout, earlier or later.
+// The totals cannot tell, since both layouts may sum the same field.
+func (p *parser) checkUnnamed(flat bool) error {
 	if !p.mayBeExport || flat {
 		return nil
 	}
 	for _, row := range p.entry.Rows {
-		t := &p.Tables[row.Table]
-		if slices.Contains(p.named, row.Table) || p.options.Layouts[t.Name] == t.Layout {
-			continue
-		}
-		if t.Layout > 1 || !p.options.Totalled && len(p.lacking) == 0 && bytes.HasPrefix(line, []byte(`{"key":"`)) {
+		if t := &p.Tables[row.Table]; !slices.Contains(p.named, row.Table) && p.options.Layouts[t.Name] != t.Layout {
 			return fmt.Errorf("%w, and this line does not name that of the table %s, as no export of release 1.4.0 or before does. If it is %d, as the rules' is, pass --layout %[2]s=%[3]d",
 				ErrLayout, t.Name, t.Layout)
 		}
 	}
+	return nil
+}
+
+// ErrOldRows says that the file has rows which a migration kept. Only the version that wrote them can describe them, so a new cluster cannot hold them.
+var ErrOldRows = errors.New("a new cluster cannot hold the old rows that a migration kept")
+
+// discard passes over an old row, if the operator has said so. They are the only way back from a wrong conversion.
+func (p *parser) discard(name string) error {
+	if !slices.Contains(p.options.Discard, name) {
+		return fmt.Errorf("%w, and this line has one of %s. If you trust that conversion, pass --discard %[2]s. To keep them, restore a backup instead", ErrOldRows, name)
+	}
+	p.oldRows[name]++
 	return nil
 }

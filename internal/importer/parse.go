@@ -82,7 +82,7 @@ func (p *parser) parse(object []byte) (r table.Record, err error) {
 	if err := machine.Storable(p.Catalog, l.key, &p.entry); err != nil {
 		return r, err
 	}
-	if err := p.checkUnnamed(object, l.flat); err != nil {
+	if err := p.checkUnnamed(l.flat); err != nil {
 		return r, err
 	}
 	for f, n := range p.lacking {
@@ -189,8 +189,7 @@ func (p *parser) addRow(name string, value []byte) (err error) {
 	case isAbsent(value):
 		return nil
 	case kept && p.FindTable(of) >= 0 && len(layout) < 10 && strings.Trim(layout, "0123456789") == "":
-		p.oldRows[name]++
-		return nil
+		return p.discard(name)
 	case id < 0:
 		return fmt.Errorf("the rules have no table %.60q", name)
 	}
