@@ -61,6 +61,18 @@ With a million accounts and the tables locked for 40 s, the mirror's memory stay
 In both the mirror was still behind from the opening of the accounts, which ended 35 s before the first upgrade. In the second it went on gaining through the rewrite. A third run was cut short by mistake.
 Two runs with five million, on a separate quiet machine of 32 cores, gave no lags. The benchmark waited two minutes for `ready`, and by then the mirror had not loaded the entries that the archive had at its start. It no longer waits for that.
 
+A third run there, with an ext4 disk, fsync and 8 GB of buffers, lost almost nothing to the host. Its lags were 1.1 s at the median and 36 s at most, 144 s for the entries, and the last 50 charges took 3.8 ms. The mirror used 6.0 GiB.
+
+| Seconds after the opening | The history's lag | What happened |
+|--:|--:|---|
+| 0 to 70 | Up to 68 s | It wrote the rows of the opening, which had taken the ledger 3.6 s. For long stretches one connection was busy and the rest idle, most likely the one that books all the movements |
+| 70 to 103 | 62 s to 11 s | It gained about 2 s a second, at 180,000 commands a second |
+| 103 to 108 | 10.5 to 12.8 s | The change of prices. It stopped gaining for about 4 s, and we did not find out why |
+| 108 to 117 | Down to 1 s | It replayed the rewrite, which the ledger had begun at about 100 |
+| From 117 | 0.4 to 1.5 s | The entries were still being loaded, so PostgreSQL had as much to do as in a rewrite |
+
+So the disk keeps up with 60,000 calls a second, and the miss is the backlog of a burst. An upgrade that meets a mirror which has caught up is still unmeasured on a real disk. The next step is to share a large batch's movements among the connections, as its history is.
+
 ## A change of prices
 
 An upgrade that converts nothing may still redefine a total, and only counting every entry in both versions shows whether it has. The history waited for that: 3 s at five million accounts, and so about 18 s at thirty.

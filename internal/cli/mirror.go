@@ -25,6 +25,7 @@ type mirrorCommand struct {
 	Archive       string   `required:"" placeholder:"PLACE" help:"The archive: a folder, or s3://BUCKET/PREFIX."`
 	To            string   `required:"" env:"RULEBOOK_MIRROR" placeholder:"URL" help:"The database, as postgres://USER@HOST/DATABASE."`
 	Since         *instant `placeholder:"TIME" help:"Give an empty database the history from about this time. The default is all that the archive has."`
+	KeptThrough   *uint64  `placeholder:"I" help:"The last index that a restore or an override kept. The mirror asks for it if the new archive does not say."`
 	Keep          span     `default:"7d" placeholder:"TIME" help:"How long the history is kept (default ${default})."`
 	KeepMovements span     `default:"90d" placeholder:"TIME" help:"How long the movements are kept, and so how far back totals can be asked for (default ${default})."`
 	Connections   int      `default:"4" help:"How many connections write the history, and how many the entries (default ${default}). It opens twice as many, and three more."`
@@ -88,7 +89,7 @@ func (c *mirrorCommand) Run(ctx context.Context, out *output) error {
 	return adviseOnUnsigned(mirror.Run(ctx, mirror.Config{
 		// Each attempt asks afresh from when signatures are required, since the level may be raised meanwhile.
 		Open:     func(ctx context.Context) (*archive.Archive, error) { return c.checker(out).open(ctx, c.Archive) },
-		Database: database, Since: c.Since.orZero(), Keep: c.Keep.Duration, KeepMovements: c.KeepMovements.Duration,
+		Database: database, Since: c.Since.orZero(), KeptThrough: c.KeptThrough, Keep: c.Keep.Duration, KeepMovements: c.KeepMovements.Duration,
 		Connections: c.Connections, Log: out.logger(), Metrics: metrics,
 		Ready: func(index uint64) {
 			out.result(map[string]any{"ready": true, "database": database.String(), "index": index}, func(w io.Writer) {

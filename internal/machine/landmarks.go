@@ -32,8 +32,17 @@ func (m *Machine) NoteLandmark(l Landmark) {
 
 // NoteRestore marks where a new cluster goes on from this state. In place of an era it has a hash of that cluster's id, above any era.
 func (m *Machine) NoteRestore(cluster string) {
+	m.NoteLandmark(Landmark{Era: restoreEra(cluster), Index: m.index, Chain: m.Chain()})
+}
+
+// NotesRestore reports whether it has the mark of the restore that made a cluster. Release 1.4.0 and those before it leave none.
+func (m *Machine) NotesRestore(cluster string) bool {
+	return slices.ContainsFunc(m.landmarks, func(l Landmark) bool { return l.Era == restoreEra(cluster) })
+}
+
+func restoreEra(cluster string) uint64 {
 	id := sha256.Sum256([]byte(cluster))
-	m.NoteLandmark(Landmark{Era: 1<<63 | binary.LittleEndian.Uint64(id[:]), Index: m.index, Chain: m.Chain()})
+	return 1<<63 | binary.LittleEndian.Uint64(id[:])
 }
 
 func (m *Machine) rewindLandmarks(index uint64) {

@@ -35,6 +35,8 @@ type Config struct {
 	Database *Address
 	// Since is the logged time from which an empty database gets its history, if the archive reaches back to it.
 	Since time.Time
+	// KeptThrough is the operator's word for the last index that a restore or an override kept. It counts only if the archive does not say.
+	KeptThrough *uint64
 	// Keep is how long history is kept, and KeepMovements the rows that move a total.
 	Keep, KeepMovements time.Duration
 	// Connections is how many write the history, and how many the entries.

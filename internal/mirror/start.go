@@ -14,6 +14,7 @@ import (
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/release"
 )
 
 // This file decides from which snapshot an attempt replays, and whether the log leads on from the database's position.
@@ -123,7 +124,7 @@ func (s *service) findStart(ctx context.Context, a *archive.Archive, q querier, 
 		}
 		return nil, err
 	}
-	if err := cmp.Or(begin.admit(ctx, q), begin.findParting()); err != nil {
+	if err := cmp.Or(begin.admit(ctx, q), begin.findParting(s.KeptThrough)); err != nil {
 		begin.state.Close()
 		return nil, err
 	}
@@ -161,15 +162,31 @@ func (b *start) choose(snapshots []archive.Snapshot, since time.Time, parted boo
 }
 
 // findParting also finds out if a new history has lost nothing that the database has, and only begins later.
-func (b *start) findParting() (err error) {
+// If the state does not say where they part, it takes the operator's word.
+func (b *start) findParting(word *uint64) (err error) {
 	if b.rebase != causeRestore || b.from.is(lineOf(b.head)) {
 		return nil
 	}
 	b.kept, err = parting(b.from.landmarks, landmarksOf(b.state.Machine()))
+	if !b.showsParting() {
+		if word == nil {
+			return refuse("the archive begins at index %d of another history than the mirror's, and does not say where they part, as after a restore by release 1.4.0 or before. "+
+				"Nothing was changed. Pass --kept-through with the last index that the restore or the override kept", b.state.Index())
+		}
+		b.kept = min(b.kept, *word)
+	}
 	if b.kept != neverParted && min(b.kept, b.state.Index()) >= b.from.index {
 		b.rebase = causeGap
 	}
 	return err
+}
+
+// showsParting reports whether the state is sure to have the landmark of the archive's history, or to come no later than that.
+func (b *start) showsParting() bool {
+	if b.head.Cluster == b.from.cluster {
+		return release.Outlets.At(b.state.Catalog().Level) // An earlier level's snapshots have no landmarks.
+	}
+	return b.state.Position().Index == 1 || b.state.Machine().NotesRestore(b.head.Cluster)
 }
 
 func (b *start) origin() string {

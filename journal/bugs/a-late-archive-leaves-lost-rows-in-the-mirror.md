@@ -8,6 +8,9 @@ The totals were right, because `mirror:restore` booked the difference, but care 
 **Fix.** A state already had a landmark for each override. A restore now adds one too, and a replay notes them as a replica does, so the archiver's own snapshots have them. They are in no digest, and their format is the same.
 The mirror keeps the landmarks of its position. Two histories part where either leaves the last era that they share. The mirror's own list matters when one archive is restored twice, to different indexes.
 
-**What is left.** A restore by release 1.4.0's binary leaves no landmark, so there the mirror can only go by the first snapshot.
+**Restores by 1.4.0.** Those leave no landmark, and the mirror at first went by the first snapshot, so the lost rows stayed. It can see that the landmark of the archive's cluster is missing, so now it stops, and asks for the index as `--kept-through`.
 
-**Tests.** `late-archive.txtar`, `override-late-archive.txtar` and `TestWhereHistoriesPart`.
+**What is left.** It cannot see that an earlier landmark is missing. Take two pasts, with the mirror at index 120 of cluster A. In one, A runs on to 150, and this release restores that state as C. In the other, 1.4.0 restores A's index 100 as B, which runs on to 150, and this release restores a backup of B as C.
+A backup does not name its cluster, so C has just one landmark in both, at 150. The same holds if the mirror followed B, and C comes from A. The rows from 101 to 120 are right in the first past and lost in the second. Asking after every restore would cure it, at the price of a mirror that never gets past one by itself. So it is an open bug.
+
+**Tests.** `late-archive.txtar`, `override-late-archive.txtar`, `restore-by-1.4.0.txtar` and `TestWhereHistoriesPart`.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/proof/story"
 )
 
@@ -19,6 +20,14 @@ func TestMain(m *testing.M) { story.Main(m) }
 func TestMirrorScripts(t *testing.T) {
 	t.Parallel()
 	run(t, testscript.Params{Dir: "testdata/scripts"})
+}
+
+func TestARestoreBy140BeforeAnotherLeavesNoLostRows(t *testing.T) {
+	if known.Bug(t, `unexpected match for .bob`) {
+		return
+	}
+	t.Parallel()
+	run(t, testscript.Params{Files: []string{"testdata/two-restores.txtar"}})
 }
 
 type serverKey struct{}
