@@ -116,6 +116,49 @@ func (k *worker) judge(r *machine.Receipt) error {
 			}
 		}
 	}
+	return k.doubtHeirs()
+}
+
+// doubtHeirs casts doubt on a key to which the call in hand would have passed what another was owed, as a transfer of a whole balance does.
+// The rules remember refunds by key, so they would pay both this one and, from an earlier file, the other. No file is written during the first version.
+func (k *worker) doubtHeirs() error {
+	changed := func(s slot) bool { return s.Wrote || s.written }
+	first := slices.IndexFunc(k.slots, changed)
+	if first < 0 || !slices.ContainsFunc(k.slots[first+1:], changed) || k.course.heard.Active().Number == k.course.versions[0] {
+		return nil
+	}
+	totals := k.report.FlowTotals
+	owed, gains := make([][]big.Int, len(k.slots)), make([][]big.Int, len(k.slots))
+	for i, s := range k.slots {
+		if !changed(s) || same(s.before, s.Before) && same(s.would, s.After) {
+			continue
+		}
+		before, err := k.gap(s.before, s.Before, totals)
+		after, failure := k.gap(s.would, s.After, totals)
+		err = cmp.Or(err, failure)
+		if _, failed := errors.AsType[*uncounted](err); failed {
+			continue
+		} else if err != nil {
+			return err
+		}
+		for t := range after {
+			after[t].Sub(&after[t], &before[t])
+		}
+		owed[i], gains[i] = before, after
+	}
+	for from := range owed {
+		for t := range owed[from] {
+			if owed[from][t].Sign() <= 0 || gains[from][t].Sign() >= 0 {
+				continue
+			}
+			for to, gain := range gains {
+				if s := &k.slots[to]; gain != nil && gain[t].Sign() > 0 && !s.inDoubt() {
+					s.notes = &notes{spread: true, doubt: fmt.Sprintf("%s at index %d would have passed to it what %q was owed, which an earlier file of refunds may pay to that key",
+						k.event.method.Name, k.event.index, k.slots[from].Key)}
+				}
+			}
+		}
+	}
 	return nil
 }
 

@@ -169,6 +169,29 @@ func search(t *testing.T, seed uint64, prices map[int]rerate.Rules, seen *sync.M
 	o.check("in the end", true)
 }
 
+// The rules remember a refund by its account, so they cannot tell that two accounts' refunds are for the same charge.
+func TestWhatIsOwedIsPaidOnceThoughItPassesToAnotherKey(t *testing.T) {
+	l, under := overcharged(t, func(l *ledger) { l.call("charge", order{Account: "ada", Amount: 1}) })
+	first := refundsOf(must(l.replay(rerate.Options{}, under, 0)))
+	l.call("transfer", order{"ada", "bo", 1})
+	at := l.call("transfer", order{Account: "ada", To: "cy"}).Index // all that she has
+	for _, refund := range first {
+		l.call("adjust", refund)
+	}
+	wantListed(t, must(l.replay(rerate.Options{}, under, 0)),
+		"ada -9 false\ncy 9 false transfer at index %d would have passed to it what \"ada\" was owed, which an earlier file of refunds may pay to that key", at)
+}
+
+func TestARefundForMoreVersionsPutsOnlyItsKeyInDoubt(t *testing.T) {
+	l, under := overcharged(t, func(l *ledger) {
+		l.call("charge", order{Account: "ada", Amount: 1})
+		l.call("charge", order{Account: "bo", Amount: 1})
+	})
+	l.call("adjust", model.AdjustArgs{Account: "ada", Amount: 1, Incident: "version-2+3"})
+	wantListed(t, must(l.replay(rerate.Options{}, under, 0)),
+		"ada 9 false the refund version-2+3 may have paid for the same calls, and only a replay of its versions together with these can tell what is still owed\nbo 9 true")
+}
+
 func TestNoOrderOfReplaysPaymentsAndRestoresPaysTwice(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it runs hundreds of replays")
