@@ -57,6 +57,9 @@ type Command struct {
 	// is the next, and keeps no receipt: a copy gets the first answer if its replica still remembers
 	// that, and is otherwise refused as "out_of_sequence". See Client.Position.
 	Sequence uint64
+	// History, if set, is the only one in which the command may run: see Answer.History. After an override or a restore it fails as "other_history".
+	// Set it if the arguments were worked out from answers that those may undo.
+	History string
 	// Replica names where the first attempt goes, in place of the current replica.
 	Replica string
 	// Caller names whose call this is. Only a voter may set it, when it passes on the call of another.

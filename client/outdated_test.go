@@ -3,7 +3,9 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,6 +90,44 @@ func TestNoCallLeavesInTheEncodingOfALostHistory(t *testing.T) {
 				}
 			} else if last := leave(); bytes.Equal(last.Arguments, arguments) != (test.want == unchanged) || ID(last.Id) != id || last.Deadline != deadline {
 				t.Errorf("%s: the arguments %x, id %v and deadline %d became %v", name, arguments, id, deadline, last)
+			}
+		})
+	}
+}
+
+func TestACallForOneHistoryLeavesInNoOther(t *testing.T) {
+	// f: the call leaves, r: it is refused, t: it is taken from a late link, s: the history changes and has the same rules, g: the call is made
+	for _, steps := range []string{"sg", "gs", "gfrs", "gfsr", "gfts", "gfst"} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDesk(t)
+			d.preferred = []Replica{d.link.replica}
+			err := d.hear(d.link, enter("lost", "from", "to"))
+			failures := make(chan error, 1)
+			for _, step := range steps {
+				switch step {
+				case 'g':
+					d.Go(Command{Method: "pay", Args: json.RawMessage(`{}`), History: "lost"}, func(_ Answer, err error) { failures <- err })
+				case 's':
+					err = errors.Join(err, d.hear(d.link, enter("new", "from", "to")))
+				case 'r':
+					err = errors.Join(err, d.hear(d.link, &api.Answers{Answers: []*api.Answer{{Tag: 1, Refusal: &api.Refusal{Code: protocol.ReceiptsFull, Retryable: true, Index: 1}}}}))
+				case 't':
+					d.mu.Lock()
+					d.takeCallsFrom(d.link)
+					d.unlock()
+				case 'f':
+					d.mu.Lock()
+					d.link.fill(new(api.Commands))
+					d.unlock()
+				}
+			}
+			select {
+			case failure := <-failures:
+				if e := failure.(*Error); err != nil || e.Code != api.CodeOtherHistory || e.Retryable || e.Unknown != strings.Contains(steps, "t") {
+					t.Errorf("%s: %#v, and %v", steps, e, err)
+				}
+			case <-time.After(time.Minute):
+				t.Errorf("%s: the call waits to leave", steps)
 			}
 		})
 	}

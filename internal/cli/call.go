@@ -26,6 +26,8 @@ type callCommand struct {
 	Lifetime  time.Duration `default:"24h" help:"How long the key is kept, at least. A file of calls is always kept for thirty days."`
 	Batch     string        `placeholder:"FILE" help:"Run a file of calls, one on each line, in order and exactly once."`
 	Answers   string        `placeholder:"FILE" help:"With --batch, add each answer to this file, as a line of JSON."`
+
+	KeptThrough uint64 `placeholder:"I" help:"With --batch, also run the refunds that were worked out in another history, through this index at most. It is the last that the restore, the override or the imported export kept."`
 	target
 }
 
@@ -46,6 +48,8 @@ func (c *callCommand) Validate() error {
 		return errors.New("name a method, or a file of calls with --batch")
 	case c.Batch == "" && c.Answers != "":
 		return errors.New("--answers goes with --batch")
+	case c.Batch == "" && c.KeptThrough != 0:
+		return errors.New("--kept-through goes with --batch")
 	case c.Batch != "" && c.Arguments != "{}":
 		return errors.New("with --batch, the arguments are in the file")
 	case c.Lifetime <= 0:

@@ -119,7 +119,7 @@ func (c *replayCommand) Run(ctx context.Context, out *output) (err error) {
 	} else if err != nil {
 		return err
 	}
-	return c.report(out, found, time.Since(began))
+	return c.report(out, found, head.History, time.Since(began))
 }
 
 // start returns the bound of the last snapshot before the rules are replaced.

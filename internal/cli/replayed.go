@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/feed"
+	"example.com/rulebook/internal/cli/batch"
 	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/rerate"
 	"example.com/rulebook/internal/schema"
@@ -103,7 +104,7 @@ func startOf(path string) []byte {
 // shownDoubts is how many keys in doubt are named on the terminal.
 const shownDoubts = 10
 
-func (c *replayCommand) report(out *output, found *rerate.Report, took time.Duration) error {
+func (c *replayCommand) report(out *output, found *rerate.Report, history string, took time.Duration) error {
 	r := &replayReport{
 		First: found.First, Last: found.Last, Calls: found.Calls, NewlyOK: found.NewlyOK, NewlyNotOK: found.NewlyNotOK, Paid: found.Refunds,
 		Keys: uint64(len(found.Differences)), Totals: map[string]*totalDifferences{}, Seconds: took.Seconds(), totals: found.Totals, by: c.By, file: c.Refunds,
@@ -126,7 +127,7 @@ func (c *replayCommand) report(out *output, found *rerate.Report, took time.Dura
 		}
 	}
 	if c.Refunds != "" {
-		if err := c.writeRefunds(r, found); err != nil {
+		if err := c.writeRefunds(r, found, history); err != nil {
 			return fmt.Errorf("%s was not written: %w", c.Refunds, err)
 		}
 	}
@@ -168,7 +169,7 @@ func (c *replayCommand) cautions(found *rerate.Report) (warnings []string) {
 	return warnings
 }
 
-func (c *replayCommand) writeRefunds(r *replayReport, found *rerate.Report) error {
+func (c *replayCommand) writeRefunds(r *replayReport, found *rerate.Report, history string) error {
 	total := slices.Index(found.Totals, cmp.Or(c.Total, "money"))
 	if c.Total == "" && len(found.Totals) == 1 {
 		total = 0
@@ -187,7 +188,7 @@ func (c *replayCommand) writeRefunds(r *replayReport, found *rerate.Report) erro
 		}
 		r.Refunds.add(refund.Amount)
 		text, _ := json.Marshal(refund) // It has only strings and a number.
-		return append(append(line, text...), '\n')
+		return append(batch.AsOf{History: history, Index: found.Last}.Mark(append(line, text...)), '\n')
 	})
 }
 

@@ -28,6 +28,8 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A live data session shut out the calls that another node had stored](live-session-shuts-out-stored-calls.md)
 - [The new rules for reports misjudged three late requests](new-rules-for-reports-misjudge-late-ones.md)
 - [Two replays with overlapping versions refunded twice](overlapping-replays-refund-twice.md)
+- [A file of refunds paid for charges that a restore had undone](a-refund-outlives-its-charges.md)
+- [One overcharge was refunded to two keys](a-refund-is-paid-to-two-keys.md)
 - [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
 - [A voter that briefly could not map memory stayed halted](a-voter-without-memory-stays-halted.md)
 - [The time of first sending met other features badly](first-sending-beside-other-features.md)

@@ -121,17 +121,28 @@ func (f *File) callsThrough(ctx context.Context, line uint64) (calls uint64, _ e
 	return calls, nil
 }
 
-func (f *File) parse(e entry) (method string, args json.RawMessage, err error) {
+// A call is what a line asks for.
+type call struct {
+	method string
+	args   json.RawMessage
+	asOf   AsOf
+}
+
+func (f *File) parse(e entry) (c call, err error) {
+	if e.text, c.asOf, err = cutAsOf(e); err != nil {
+		return call{}, err
+	}
 	if f.method != "" {
-		return f.method, bytes.Clone(e.text), nil
+		c.method, c.args = f.method, bytes.Clone(e.text)
+		return c, nil
 	}
 	var fields map[string]json.RawMessage
 	err = json.Unmarshal(e.text, &fields)
-	args = fields["args"]
-	if delete(fields, "args"); err != nil || len(fields) != 1 || json.Unmarshal(fields["method"], &method) != nil || repeatsAName(e.text, args != nil) {
-		return "", nil, fmt.Errorf(`line %d is not of the form {"method": "NAME", "args": {...}}`, e.line)
+	c.args = fields["args"]
+	if delete(fields, "args"); err != nil || len(fields) != 1 || json.Unmarshal(fields["method"], &c.method) != nil || repeatsAName(e.text, c.args != nil) {
+		return call{}, fmt.Errorf(`line %d is not of the form {"method": "NAME", "args": {...}}`, e.line)
 	}
-	return method, args, nil
+	return c, nil
 }
 
 // repeatsAName takes a well-formed line that has no names but "method", and perhaps "args".
@@ -177,16 +188,16 @@ func (f *File) check(ctx context.Context, at client.Position, rules *client.Desc
 		if err := text.CheckPairs(encoding, e.text); err != nil {
 			return fmt.Errorf("line %d %w", e.line, err)
 		}
-		name, args, err := f.parse(e)
+		c, err := f.parse(e)
 		if err != nil {
 			return cmp.Or(notJSON(e), err)
 		}
-		method := rules.Find(name)
+		method := rules.Find(c.method)
 		if method == nil {
-			return fmt.Errorf("line %d calls %.64q, which is not one of the methods that `rulebook describe` lists", e.line, name)
+			return fmt.Errorf("line %d calls %.64q, which is not one of the methods that `rulebook describe` lists", e.line, c.method)
 		}
-		if wire, err = method.Args.FromJSON(wire[:0], args); err != nil {
-			return cmp.Or(notJSON(e), fmt.Errorf("line %d does not fit %s, which takes %v: %w", e.line, name, method.Args, err))
+		if wire, err = method.Args.FromJSON(wire[:0], c.args); err != nil {
+			return cmp.Or(notJSON(e), fmt.Errorf("line %d does not fit %s, which takes %v: %w", e.line, c.method, method.Args, err))
 		}
 		if len(wire) > limit {
 			return fmt.Errorf("line %d has arguments that take %d bytes, and the limit is %d", e.line, len(wire), limit)

@@ -15,6 +15,7 @@ import (
 // FuzzFile requires that a file of calls can be resumed after any of them, at the line that comes next.
 func FuzzFile(f *testing.F) {
 	f.Add([]byte("{\"method\": \"add\", \"args\": {\"amount\": 1}}\r\n\n \n{\"method\": \"open\"}"), uint8(1))
+	f.Add([]byte(`{"@as_of": {"history": "h", "index": 1}, "method": "add", "args": {}}`), uint8(0))
 	f.Fuzz(func(t *testing.T, text []byte, done uint8) {
 		file, err := Open(t.Context(), bytes.NewReader(text), "", "")
 		if err != nil {
@@ -25,8 +26,8 @@ func FuzzFile(f *testing.F) {
 			if err != nil || e.number != next || !bytes.Equal(e.text, bytes.TrimSpace(lines[e.line-1])) {
 				t.Fatalf("call %d is %+v, %v", next, e, err)
 			}
-			if _, args, err := file.parse(e); err == nil && args != nil && !json.Valid(args) {
-				t.Fatalf("the arguments are %q", args)
+			if c, err := file.parse(e); err == nil && c.args != nil && !json.Valid(c.args) {
+				t.Fatalf("the arguments are %q", c.args)
 			}
 			next++
 		}

@@ -56,7 +56,8 @@ func (f *File) identify(ctx context.Context, rules *client.Description, each fun
 
 // appendPlainly leaves a line that is no call as it is, for check to refuse.
 func (f *File) appendPlainly(dst []byte, e entry, rules *client.Description) []byte {
-	name, args, err := f.parse(e)
+	c, err := f.parse(e)
+	name, args := c.method, c.args
 	if args == nil {
 		args = json.RawMessage("{}")
 	}
