@@ -23,10 +23,12 @@ func TestMirrorScripts(t *testing.T) {
 }
 
 func TestARestoreBy140BeforeAnotherLeavesNoLostRows(t *testing.T) {
-	if known.Bug(t, `unexpected match for .bob`) {
+	if t.Parallel(); known.Bug(t, `unexpected match for .bob`) {
 		return
 	}
-	t.Parallel()
+	if !story.HasHistory() {
+		t.Skip("this copy of the source lacks release 1.4.0")
+	}
 	run(t, testscript.Params{Files: []string{"testdata/two-restores.txtar"}})
 }
 

@@ -29,7 +29,12 @@ func buildRelease(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(cache.Program(ts.MkAbs(args[1]), source, pkg))
 }
 
-// holdsCondition gives scripts [history], which holds if this copy of the source has the earlier releases.
+// HasHistory reports whether this copy of the source has the earlier releases.
+func HasHistory() bool {
+	return exec.Command("git", "cat-file", "-e", releases["1.0.0"]+":go.mod").Run() == nil
+}
+
+// holdsCondition gives that to scripts as [history].
 func holdsCondition(condition string) (bool, error) {
-	return condition == "history" && exec.Command("git", "cat-file", "-e", releases["1.0.0"]+":go.mod").Run() == nil, nil
+	return condition == "history" && HasHistory(), nil
 }
