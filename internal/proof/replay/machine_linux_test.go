@@ -12,8 +12,6 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -22,7 +20,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
-	"example.com/rulebook/internal/machine/crew"
 	"example.com/rulebook/internal/machine/settings"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/release"
@@ -64,7 +61,7 @@ func BenchmarkMachine(b *testing.B) {
 		Mix:  workload.Mix{Usage: 70, Charge: 19, Topup: 2, Buy: 1, Balance: 7, Transfer: others * *transferShare},
 		Keys: workload.Keys{Zipf: 0.99, ZipfShare: 0.2, HotAccounts: 1, HotShare: *hotShare}, LowBalanceShare: 0.05, ResendShare: *resendShare,
 	}
-	calls := 2**steadyCalls + reelCalls + *trialCalls
+	calls := 2**steadyCalls + reelCalls
 	if *sweptPerCall > 0 {
 		calls += int(float64(file.Accounts) / *sweptPerCall)
 	}
@@ -82,7 +79,6 @@ func BenchmarkMachine(b *testing.B) {
 		for _, name := range []string{"warm", "steady"} {
 			r.phase(name, func() int { return r.serve(nil, func(served int) bool { return served < *steadyCalls }) })
 		}
-		r.trial()
 		if *sweptPerCall > 0 {
 			r.upgrade(*nextRules)
 			r.phase("rewrite", r.rewrite)
@@ -154,43 +150,6 @@ func recordReel(reel []byte, file workload.File, rules *schema.Description, numb
 		write(encoded)
 	}
 	return reel
-}
-
-var (
-	trialCalls = flag.Int("trial", 0, "calls in which the variants take turns")
-	trialModes = flag.String("modes", "0", "the variants")
-	trialShown = flag.Int("shown", 0, "variants whose workers are listed")
-	trialRate  = flag.Float64("trial-rate", 300_000, "calls a second")
-	trialBusy  = flag.Float64("busy", 1, "the share for SetBusy")
-)
-
-func (r *lane) trial() {
-	var modes []int
-	for _, s := range strings.Split(*trialModes, ",") {
-		modes = append(modes, must(strconv.Atoi(s))(r.b))
-	}
-	var busy, cpu [32][]float64
-	*peakRate = *trialRate
-	r.machine.SetBusy(*trialBusy)
-	crew.Reset()
-	spell := 25 * *batchCalls
-	for range *trialCalls / spell / len(modes) {
-		for _, i := range rand.Perm(len(modes)) {
-			m := modes[i]
-			crew.SetMode(m)
-			time.Sleep(2 * time.Millisecond)
-			r.busy = 0
-			before := cpuTime()
-			n := float64(r.serve(nil, func(served int) bool { return served < spell }))
-			busy[m], cpu[m] = append(busy[m], r.busy.Seconds()*1e6/n), append(cpu[m], (cpuTime()-before).Seconds()*1e6/n)
-		}
-	}
-	for i, m := range modes {
-		slices.Sort(busy[m])
-		slices.Sort(cpu[m])
-		fmt.Printf("T%d lane %.2f cpu %.2f |%s\n", m, busy[m][len(busy[m])/2], cpu[m][len(cpu[m])/2], crew.Report(m, i < *trialShown))
-	}
-	crew.SetMode(0)
 }
 
 // A lane stands for a replica's machine lane.
