@@ -23,7 +23,7 @@ var layers = []string{
 	"internal/replica/consensus", "internal/replica/attest", "internal/replica/tree",
 	"internal/replica/loop", "internal/replica/wire", "internal/replica/govern", "internal/replica/members", "internal/replica/order",
 	"internal/replica/recent", "internal/replica/apply", "internal/replica/upgrade", "internal/replica/state", "internal/replica",
-	"internal/node/bells", "internal/node/storage", "internal/node/transport", "internal/node",
+	"internal/node/storage", "internal/node/transport", "internal/node",
 	"api", "internal/framed", "client", "internal/kafka",
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server/neighbour", "internal/server/readers", "internal/server",
 	"internal/archive/store", "internal/archive", "internal/export", "internal/mirror", "internal/importer", "internal/rerate",

@@ -21,7 +21,6 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/settings"
-	"example.com/rulebook/internal/node/bells"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
@@ -74,7 +73,7 @@ func BenchmarkMachine(b *testing.B) {
 			genesis.Limits.StateBytes = 256 << 30
 		}
 		r := &lane{b: b, now: launch, reels: recordReels(b, file, calls)}
-		r.machine = must(machine.New(genesis, machine.Options{Loader: compiler, Workers: *peakWorkers, Bells: bells.Quickest(), Grain: *grain}))(b)
+		r.machine = must(machine.New(genesis, machine.Options{Loader: compiler, Workers: *peakWorkers, Grain: *grain}))(b)
 		r.hearers = newHearers(r.machine)
 		r.phase("open", func() int { return r.open(file.Population()) })
 		for _, name := range []string{"warm", "steady"} {
