@@ -193,6 +193,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Workers on shared cores](workers-on-shared-cores.md): yielding, smaller blocks, a profile-guided build, and what lost.
 - [Trimming a call](a-trimmed-call.md): fewer passes and copies gave 5%, and why the profile is flat.
 - [What bounds a call](what-bounds-a-call.md): its stages beside the hardware, 5% from stages and trims, and why a generated codec and storing by the drafter lost.
+- [Waking the workers](waking-the-workers.md): a third of them never come, and why one system call for all, which saves a quarter of the lane, is not yet in the product.
 - [The gains together, again](the-gains-again.md): with entries and steps, and a lone slow window.
 - [The waits of `national.json`](the-national-waits.md): no regression at 20 million accounts, and no figures at 100 million.
 - [Three questions for many machines](three-questions-for-many-machines.md): the headline, the national rate and the fleet.

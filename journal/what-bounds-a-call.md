@@ -122,6 +122,6 @@ No stage is over a sixth of the state machine, so halving it means halving nearl
 
 - **Code that runs once.** The rules, the crossings and the transaction overflow the first cache by themselves. Only a compiler without wazero's checks of bounds [has shrunk that](designs-that-lost.md), and it would be the security boundary.
 - **Memory.** Hints and loads that wait for a record's three pages and an id's index take about 1 µs.
-- **Waking.** At 300,000 a second the lane takes 2.15 µs a call, and 1.2 when the workers are already awake. That is about 1.1 ms of each batch. We suspect that Go wakes their threads one after another, but did not trace it. Waking them all at once is what we would try next.
+- **Waking.** At 300,000 a second the lane takes 2.15 µs a call, and 1.2 when the workers are already awake. That is about 1.1 ms of each batch. We suspect that Go wakes their threads one after another, but did not trace it. [We tried waking them all at once](waking-the-workers.md) afterwards.
 
 The state machine alone passes a million calls a second on 16 cores. A voter does not, since its clients' messages take the cores first.
