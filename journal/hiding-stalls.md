@@ -77,6 +77,8 @@ A candidate searches the end of its log for them, and no longer needs that to en
 
 **An heir that cannot win.** A leader that woke just as its heir began ordered one more batch, which overtook the request for votes. It now first asks its neighbours, which takes a local round trip ([waking.go](../internal/replica/waking.go)).
 With stalls of about the limit's length, 15 of 62 takeovers failed without that, and none with it. A leader that never stood still, and must refuse its heir, now campaigns at once. That took the gap from 62 ms to 47.
+At first it did so whenever its own log was the longer. On real machines with full cores, its last batches were often as late as the packets that its neighbours had missed, so the heir won, and it then deposed that heir.
+Now it campaigns at once only if the heir lacks a committed batch. The gap is still 47 ms, and a leader whose packets wait for 50 ms causes one takeover, where it caused three.
 
 **Full cores.** While accounts were opened, batches waited for 40 to 180 ms now and then, and the leader's packets with them. The mean wait hardly showed that, and the share of busy time was no higher than in a rewrite.
 So each voter now reports whether a batch has lately waited 40 ms while its loop ran. While nearly half say so, the leader gets 100 ms more. A starved voter's stalls no longer help to make the others wary.

@@ -52,7 +52,7 @@ type takeover struct {
 	term        uint64
 	termAt      time.Duration
 	leader      int           // of that term, if one has been heard
-	wronged     bool          // this voter led the term before, had not stood still, and has refused its heir
+	wronged     bool          // this voter led the term before, had not stood still, and has refused an heir that cannot win
 	siteLostAt  time.Duration // with that leader, or 0
 	termsRepaid time.Duration // when the recent terms will have been made up for
 }
@@ -91,13 +91,25 @@ func (r *voting) keepWatch(now time.Duration) time.Duration {
 func (r *voting) followTerm(now time.Duration) {
 	t := &r.takeover
 	if term := r.raft.Term(); term != t.term {
-		t.wronged = t.leader == r.Self && term == t.term+1 && r.watch.Watching() && !r.watch.Slept(now) && !r.raft.Voted() && r.raft.Leader() == 0
+		t.wronged = t.leader == r.Self && term == t.term+1 && r.watch.Watching() && !r.watch.Slept(now) && !r.raft.Voted() && r.raft.Leader() == 0 && r.heirsLag(now)
 		t.term, t.termAt, t.leader, t.siteLostAt = term, now, 0, 0
 		t.termsRepaid = min(max(t.termsRepaid, now), now+spareTerms*termEvery) + termEvery
 	}
 	if leader := r.raft.Leader(); leader != 0 {
 		t.leader, t.siteLostAt = leader, 0
 	}
+}
+
+// heirsLag reports whether every neighbour that would replace this leader lacks a committed batch, and so cannot win.
+// That its own log is longer proves nothing, since its last batches may be as late as the packets that they missed.
+func (r *voting) heirsLag(now time.Duration) bool {
+	heirs := r.consenting(now).And(r.siteOf(r.Self))
+	for voter := range heirs.All() {
+		if r.takeover.suspicions[voter].End.Index >= r.raft.Commit() {
+			return false
+		}
+	}
+	return !heirs.Empty()
 }
 
 // whyTakeOver says why this voter consents to a takeover, or returns "".
@@ -175,7 +187,7 @@ func (r *voting) consenting(now time.Duration) consensus.Set {
 // isHeir reports whether this voter should campaign now.
 func (r *voting) isHeir(now time.Duration) bool {
 	t, consenting := &r.takeover, r.consenting(now)
-	if t.wronged && t.leader == 0 && now == t.termAt { // The others have its last batches, and will refuse that heir too.
+	if t.wronged && t.leader == 0 && now == t.termAt {
 		return t.suspicions[r.Self].Stands
 	}
 	running := r.roster.Counted().Except(r.watch.Silent())

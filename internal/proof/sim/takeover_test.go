@@ -303,6 +303,23 @@ func TestAnHeirThatCannotWinIsSoonReplaced(t *testing.T) {
 	}
 }
 
+// The leader runs on, but its packets wait, as when its cores are full. So its log is the longest, and its heir wins all the same.
+func TestALeaderWhoseLastBatchesAreLateLetsItsHeirWin(t *testing.T) {
+	t.Parallel()
+	for seed := range tellingsOf(2) {
+		underLoad(t, 7, seed, func(s *story) {
+			s.load(500 * time.Millisecond)
+			s.runFor(200*time.Millisecond + s.upTo(50*time.Millisecond))
+			s.do("hold everything from r1 to all")
+			s.runFor(50 * time.Millisecond)
+			s.heal(line{})
+			if s.runFor(400 * time.Millisecond); s.stats["takeover"] != 1 || s.elections() != 1 {
+				t.Errorf("telling %d had %d takeovers, and %d elections", seed, s.stats["takeover"], s.elections())
+			}
+		})
+	}
+}
+
 // Both voters of site C stand still for a little longer than the others wait for a report.
 func TestClientsStayAtTheirSiteThroughTheUsualStalls(t *testing.T) {
 	t.Parallel()
