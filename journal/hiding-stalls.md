@@ -90,6 +90,11 @@ So each voter now reports whether a batch has lately waited 40 ms while its loop
   A second kept the old limit until another was plainly better, and had 61 ms on crowded hosts. Assuming three long stalls from the start gave 54.
 - **Letting a voter count as stalled sooner,** so that the others grow wary, changed nothing.
 
+## What the tests of two seeds hide
+
+Told 40 times, `TestNoTakeoverIsNeedless` has one to three takeovers in 14 tellings of "cores are full", where it had one in a single telling before these changes. It has some in 5 tellings of "hosts are throttled".
+We think that the first stalls make the voters wary, and have not traced it. With full cores, those tellings have a mean p99 of 67 ms, against 61 in the others, and no longer a longest wait. On throttled hosts the two are alike.
+
 ## What stands in the way
 
 A call from site C that meets the leader's stall takes 10 ms to get there, the limit, 10 for the election and 10 back. While one voter of site A is stalled, the others have no spare, so each brief stop of any of them adds to that.
