@@ -76,12 +76,16 @@ type LeanForm struct {
 // An error says that it exceeds them, and that the module must do without it.
 func (m *Module) Lean(memory []byte, globals []uint64, exports ...string) (_ LeanForm, err error) {
 	defer catch(&err)
+	return once(m.source, func() LeanForm { return m.lean(memory, globals, exports) }, memory, "lean", globals, exports), nil
+}
+
+func (m *Module) lean(memory []byte, globals []uint64, exports []string) LeanForm {
 	l := &leaner{rewriter: newRewriter(m.source), image: memory, start: globals, graphs: map[uint32]*graph{}, numbers: map[uint32]uint32{}}
 	l.validator.source, l.zones, l.deepest = l.source, l.fuel+1, l.fuel+2
 	l.itabMisuse = int64(bytes.Index(memory, []byte(itabMisuse)))
 	l.fillSections(exports)
 	asserts := slices.ContainsFunc(l.queue, func(function uint32) bool { return l.graphs[function].findsItabs })
-	return LeanForm{l.assemble(), asserts}, nil
+	return LeanForm{l.assemble(), asserts}
 }
 
 // A leaner makes a lean module.

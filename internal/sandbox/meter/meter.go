@@ -73,7 +73,7 @@ func (m *Module) Shed() { m.Plain, m.Memory, m.source.memory = nil, nil, nil }
 func (m *Module) Detoured() []byte {
 	w := newRewriter(m.source)
 	w.detours = true
-	return w.rewrite().Plain
+	return once(m.source, w.rewrite, nil, "detoured").Plain
 }
 
 // An Import is a function that a module needs from its host.
@@ -104,8 +104,9 @@ func Rewrite(wasm []byte, maxPages uint32) (m *Module, err error) {
 		refuse("it is %d bytes long, and the limit is %d", len(wasm), MaxModuleSize)
 	}
 	s := decode(wasm, maxPages)
-	m = newRewriter(s).rewrite()
-	m.source = s
+	s.name(wasm)
+	m = new(*once(s, newRewriter(s).rewrite, nil, "plain"))
+	m.source, m.Memory = s, s.memory
 	return m, nil
 }
 

@@ -23,10 +23,14 @@ import (
 	_ "example.com/rulebook/internal/proof/cache"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/sandbox/meter"
 	"example.com/rulebook/internal/server"
 )
 
 // Module compiles each of the rules once. No replica must do that again while a test or a client waits for it.
+
+// Rewriting the same rules for every replica would be half of what these tests cost.
+func init() { meter.KeepRewrites() }
 
 // Change is the arguments of every method of the test rules.
 type Change struct {
