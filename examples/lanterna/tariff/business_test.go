@@ -113,6 +113,7 @@ func busyPools(t *testing.T, version string) *sdktest.Book {
 }
 
 func TestARangeOfBusyAccountsIsLeftAloneBeforeV6(t *testing.T) {
+	skipIfShort(t)
 	if known.Bug(t, "got failed out_of_") {
 		return
 	}
@@ -121,6 +122,7 @@ func TestARangeOfBusyAccountsIsLeftAloneBeforeV6(t *testing.T) {
 
 // Before v6, and for an account that v6 has not seen used, rules learn that a record exists only by reading all of it.
 func TestARangeOfEightFitsInACommandHoweverBusyItsAccountsAre(t *testing.T) {
+	skipIfShort(t)
 	book := sdktest.Start(t, "../v5")
 	book.Call("provision", `{"first": 1, "count": 8, "pooled_every": 1}`).OK(nil)
 	accounts := []string{"1", "2", "3", "4", "5", "6", "7", "8"}
@@ -138,7 +140,14 @@ func TestARangeOfEightFitsInACommandHoweverBusyItsAccountsAre(t *testing.T) {
 }
 
 func TestARangeOfBusyAccountsIsEnrolledAndLeftAlone(t *testing.T) {
+	skipIfShort(t)
 	book := busyPools(t, "v6")
 	book.Call("enrol", `{"first": 1, "count": 32, "offer": "data-month"}`).OK(`{"enrolled": 32}`)
 	book.Call("provision", `{"first": 1, "count": 32}`).OK(`{"opened": 0}`)
+}
+
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills accounts with thousands of calls, on one goroutine")
+	}
 }

@@ -73,11 +73,7 @@ func meddle(book *sdktest.Book, random *rand.Rand) {
 
 // Sessions begin and end, and their requests cross, while other calls take all that is free, the peak begins, a bundle expires and the records are rewritten.
 func TestWhatWasGrantedIsPaidWhateverElseTheAccountDoes(t *testing.T) {
-	seeds := uint64(40)
-	if testing.Short() {
-		seeds = 8
-	}
-	for seed := range seeds {
+	for seed := range many[uint64](40, 8) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		versions := [][2]string{{"v2", "v1"}, {"v2", "v3"}, {"v4", "v3"}, {"v4", "v5"}}[seed%4]
 		book := withAda(t, versions[0], 1_000_000+random.Int64N(3_000_000))

@@ -50,7 +50,7 @@ func TestNoRequestRunsOutOfFuel(t *testing.T) {
 	best, most := costliest, costliest.fuel(t)
 	next := costliest
 	next.Release = 1
-	for range 1 + *fuelTries {
+	for range 1 + many(*fuelTries, 2) {
 		if fuel := next.fuel(t); fuel >= most {
 			best, most = next, fuel
 		}

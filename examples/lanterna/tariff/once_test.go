@@ -28,7 +28,7 @@ type parcel struct {
 }
 
 func TestNoSessionsRequestIsChargedTwiceAcrossConversions(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range many[uint64](4, 1) {
 		c := &courier{T: t, random: rand.New(rand.NewPCG(seed, 1)), caller: "one", seen: map[string]int{}}
 		c.book = sdktest.Start(t, filepath.Join(release140(t), "v2"))
 		c.book.Call("open", `{"account": "ada"}`).OK(nil)

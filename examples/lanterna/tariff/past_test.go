@@ -125,7 +125,7 @@ func TestAnEventThatLackedCreditIsNeverChargedAndIsNoActivity(t *testing.T) {
 
 // Requests and their copies come in any order, from clocks that differ, while the name or the release changes. Receipts last as a gateway has them last.
 func TestNoDatedRequestIsChargedTwiceWhateverIsForgotten(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range many[uint64](6, 2) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		releases, callers := []string{"../v1"}, []string{"one", "two", "three"}
 		if seed%2 == 1 {

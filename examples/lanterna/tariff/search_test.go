@@ -49,7 +49,7 @@ func TestRandomHistoriesKeepEveryInvariant(t *testing.T) {
 func search(t *testing.T, folder, version string, kind habits) error {
 	kind.names = anyNames
 	var book *sdktest.Book
-	for seed := range *histories {
+	for seed := range many(*histories, 10) {
 		if seed%1000 == 0 { // each history takes a day, and the rules' dates end in 2106
 			book = sdktest.Start(t, filepath.Join(folder, version))
 		}

@@ -36,6 +36,14 @@ func talk(book *sdktest.Book, id uint64, used, want int64) sdktest.Answer {
 	return book.Call("usage", tariff.Report{Account: "ada", ID: id, Service: "voice", Used: used, Want: want})
 }
 
+// many returns how often a search repeats itself: fewer times in a short run.
+func many[N int | uint64](usual, short N) N {
+	if testing.Short() {
+		return min(usual, short)
+	}
+	return usual
+}
+
 func same[T comparable](t *testing.T, what string, got []T, want ...T) {
 	t.Helper()
 	if !slices.Equal(got, want) {

@@ -178,7 +178,7 @@ func TestRandomHistoriesOutlastTheConversion(t *testing.T) {
 	for _, earlier := range []string{filepath.Join(release120(t), "v1"), filepath.Join(release120(t), "v3"), filepath.Join(release140(t), "v3")} {
 		book, version := sdktest.Start(t, earlier), filepath.Base(earlier)
 		var all []*history
-		for seed := range 2 * *histories {
+		for seed := range 2 * many(*histories, 10) {
 			kind := habits{service: []string{"voice", "data"}[seed%2], bundles: seed%4 > 1, names: names}
 			all = append(all, newHistory(book, version, kind, seed))
 		}
