@@ -33,6 +33,9 @@ func variant(t testing.TB, name string) []byte {
 // programs holds every module that the tests have loaded: a func() (*sandbox.Program, error) for each Hash.
 var programs sync.Map
 
+// mayInterpret spares a short run the compiling of every variant, which takes long with an empty cache.
+var mayInterpret = true
+
 // loader is a host that can run every module but those it is told that it cannot.
 type loader struct{ cannot map[protocol.Hash]bool }
 
@@ -41,8 +44,7 @@ func (l *loader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 		return nil, errors.New("it needs a newer host")
 	}
 	load, _ := programs.LoadOrStore(h, sync.OnceValues(func() (*sandbox.Program, error) {
-		// Compiling takes long under the race detector, which runs the short tests.
-		return sandbox.Load(wasm, sandbox.Options{Interpreter: testing.Short()})
+		return sandbox.Load(wasm, sandbox.Options{Interpreter: testing.Short() && mayInterpret})
 	}))
 	return load.(func() (*sandbox.Program, error))()
 }
