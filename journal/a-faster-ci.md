@@ -80,6 +80,37 @@ Every seed, limit and assertion still runs without the detector. [A review](revi
 Our wrong guess was that scripts were most of the step `race`. Without them it still took over 1,000 s, and 17,800 processor-seconds. Nearly half of that was package `machine`, and above all one new search of the probation:
 that package interprets its modules in a short run, to spare the compiler, and that search makes very many calls. It now compiles them. Packages that instrument or replay modules still take five to ten minutes each under the detector, and are the next thing to cut.
 
+## Rewriting each module once
+
+Before release 1.5.0 a whole run took 2,145 s and 46,700 processor-seconds, on a machine that did much other work. The step `race` was 15,700 of them, and `tests` 9,500.
+We sampled the stacks of `race` as it ran. We had guessed that wazero's compiler was the cost, but the cache already spares most of that.
+The cost was the meter, which runs before the cache can be asked. Each replica of a test rewrote the same module three times: plain, with detours, and lean. Loading modules took more than half of the time in `archive`, `client`, `cli` and the gateways.
+
+| Change | Package | Processor-seconds with `-race -short`, before | After |
+|---|---|--:|--:|
+| Tests that use `servertest` keep each rewritten form, by `meter.KeepRewrites` | `archive` | 2,481 | 512 |
+| | `server` | 2,500 | about 890, summed over four processes |
+| | `client` | 752 | 270 |
+| | `cli` | 293 | 66 |
+| | `chf` | 187 | 55 |
+| | `gy/gateway` | 123 | 49 |
+| | `cli/batch` | 75 | 26 |
+| Under the detector, the machine's tests compile their modules and do not interpret them | `machine` | 969 | about 650, summed over seven processes |
+| With `-short`, the tariff's searches try fewer seeds, and three tests that fill accounts with thousands of calls are skipped | `tariff` | 525 | 307 |
+
+Each figure is of one run. Those before come from inside CI, and those after from beside it, so they are rough.
+Without the detector, the short tests of `archive` went from 175 processor-seconds to 73, and the tariff's from 76 to 53. The README's command gains that too, but we did not time it again on two cores.
+The full run keeps every seed. The tests of the sandbox and the meter still rewrite every module afresh, with the detector too.
+
+We also tried to build the meter and wazero's compiler without the detector, by `-gcflags`. We left that out before we had a sound figure, since both run on several goroutines.
+
+CI will still take more than 15 minutes, and these stand in the way:
+
+- The drills took 988 s in real time, and the scripts with racing replicas, which follow them, took 496 s.
+- Those scripts cost 3,400 processor-seconds. Their replicas are processes of their own, as in all scripts, so each still rewrites its modules. Keeping the forms on disk would spare that, under a name that covers the meter's source.
+- wazero validates a module before it asks its cache. That is now a third of `archive` under the detector.
+- The long searches take 3,400 processor-seconds at the lowest priority, so they end last.
+
 ## What is left
 
 Tests with real processes still depend on real time through their limits: two minutes for a condition, and the cluster's own timeouts. A machine that is starved enough fails them.
