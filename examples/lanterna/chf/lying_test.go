@@ -40,6 +40,12 @@ func (s *site) forget() {
 	}
 }
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes many calls to make an account forget")
+	}
+}
+
 // submitted returns an event with a charging identifier, for a message that has just been submitted.
 func (s *site) submitted(id int) object {
 	event := s.text(object{"chargingId": id})
@@ -68,6 +74,7 @@ func TestTwoMessagesThatSayTheVerySameAreNotBothSentForOnePrice(t *testing.T) {
 }
 
 func TestAMarkedCopyIsNotChargedAgainHoweverLate(t *testing.T) {
+	skipIfShort(t)
 	for _, kind := range []string{"event", "timed event", "create", "update", "release", "unnumbered release"} {
 		t.Run(kind, func(t *testing.T) {
 			s := newSite(t, "v1", plenty)
@@ -104,6 +111,7 @@ func TestAMarkedCopyIsNotChargedAgainHoweverLate(t *testing.T) {
 
 // The first lies in a frozen gateway, and its copy has a later time.
 func TestARequestThatItsCopyHasOvertakenIsNotChargedAgain(t *testing.T) {
+	skipIfShort(t)
 	for _, kind := range []string{"update", "timed update", "timed event"} {
 		t.Run(kind, func(t *testing.T) {
 			s := newSite(t, "v1", plenty)
@@ -129,6 +137,7 @@ func TestARequestThatItsCopyHasOvertakenIsNotChargedAgain(t *testing.T) {
 }
 
 func TestAReleaseThatIsCorrectedPaysOnce(t *testing.T) {
+	skipIfShort(t)
 	for _, numbers := range [][2]int{{1, 1}, {1, 2}, {0, 0}} {
 		t.Run(fmt.Sprint(numbers), func(t *testing.T) {
 			s := newSite(t, "v1", plenty)
@@ -299,6 +308,7 @@ func (n *network) step() {
 var seeds = flag.Int("seeds", 4, "how many networks to try")
 
 func TestEachUseIsChargedOnceOrRefusedWhateverTheNetworkDoes(t *testing.T) {
+	skipIfShort(t)
 	var received, charged atomic.Int64
 	t.Cleanup(func() {
 		if t.Logf("%d of %d uses that arrived were charged", charged.Load(), received.Load()); charged.Load() < received.Load()*3/4 {
