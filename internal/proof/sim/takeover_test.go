@@ -12,6 +12,7 @@ import (
 
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/order"
 )
@@ -224,7 +225,6 @@ func TestHostsThatStallAreHidden(t *testing.T) {
 
 func TestNoTakeoverIsNeedless(t *testing.T) {
 	t.Parallel()
-	const lasts = 3 * time.Second
 	for name, trouble := range map[string]func(*story){
 		"calm": func(*story) {},
 		"the leader has brief stalls": func(s *story) {
@@ -233,9 +233,7 @@ func TestNoTakeoverIsNeedless(t *testing.T) {
 		"all stop together": func(s *story) {
 			s.every(300*time.Millisecond, func() { s.do(fmt.Sprint("pause all ", s.noisySpell())) })
 		},
-		"cores are full": func(s *story) {
-			s.keepStopping(lasts, .5, func() time.Duration { return time.Duration(s.rng.ExpFloat64() * float64(6*time.Millisecond)) })
-		},
+		"cores are full":          fillCores,
 		"execution is overloaded": func(s *story) { s.do("slow-machine all 80ms") },
 		"long turns fill the cores": func(s *story) {
 			s.each(func(h *host) { h.executesIn = 60 * time.Millisecond })
@@ -258,17 +256,40 @@ func TestNoTakeoverIsNeedless(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range tellingsOf(2) {
-				underLoad(t, 7, seed, func(s *story) {
-					s.load(lasts)
-					s.runFor(200 * time.Millisecond)
-					trouble(s)
-					if s.runFor(lasts); s.stats["takeover"] > s.marked["takeover"] {
-						t.Errorf("telling %d had %d elections", seed, s.elections())
-					}
-				})
+				expectNoTakeover(t, seed, trouble)
 			}
 		})
 	}
+}
+
+// See journal/hiding-stalls.md.
+func TestFullCoresCauseNoTakeoverInAnyTelling(t *testing.T) {
+	if t.Parallel(); known.Bug(t, `telling \d+ had \d+ elections`) {
+		return
+	}
+	if testing.Short() {
+		t.Skip("it takes many tellings")
+	}
+	for seed := uint64(0); seed < 40 && !t.Failed(); seed++ {
+		expectNoTakeover(t, seed, fillCores)
+	}
+}
+
+const troubleLasts = 3 * time.Second
+
+func fillCores(s *story) {
+	s.keepStopping(troubleLasts, .5, func() time.Duration { return time.Duration(s.rng.ExpFloat64() * float64(6*time.Millisecond)) })
+}
+
+func expectNoTakeover(t *testing.T, seed uint64, trouble func(*story)) {
+	underLoad(t, 7, seed, func(s *story) {
+		s.load(troubleLasts)
+		s.runFor(200 * time.Millisecond)
+		trouble(s)
+		if s.runFor(troubleLasts); s.stats["takeover"] > s.marked["takeover"] {
+			t.Errorf("telling %d had %d elections", seed, s.elections())
+		}
+	})
 }
 
 func TestAVoterThatExecutesNothingLosesItsClients(t *testing.T) {
