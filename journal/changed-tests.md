@@ -1369,3 +1369,8 @@ The planted faults that name sets of voters or offers follow the new text. **Rev
 | The transport's harness, and the client's test of overload | Repeats of a probe are dropped, and dials take turns | As strict. No assertion has changed, and no other frame is dropped |
 | Planted faults, and tests of moved code | They follow the source's new text and names | As strict. Each plants the same fault |
 | The audit, the drill and `trust.txtar` | They pass `--trust caller`, which `init` no longer assumes | As strict. They run as before, and the script also requires the new default |
+
+## A bit that flipped behind a call's first copy
+
+`flipped-bit.txtar` damages a log just before a call, and expects an override to lose that call. Once, on a very busy machine, the call survived. The test flipped a bit before the call's *last* copy, and a call that is sent again is logged again.
+That run's log was not kept, so we infer the cause: sending the call several times under one key gives the same failure. The test now flips the bit before the first copy. With one copy that is the same bit, and no assertion has changed.

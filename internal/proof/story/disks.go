@@ -16,7 +16,7 @@ import (
 	"example.com/rulebook/internal/node/storage"
 )
 
-// flip-log DATA N [TEXT] changes one bit of the newest write-ahead file in a replica's data folder: N bytes before its end, or before the last TEXT.
+// flip-log DATA N [TEXT] changes one bit of the newest write-ahead file in a replica's data folder: N bytes before its end, or before the first TEXT, since a resent call is logged again.
 // The zeros that are written ahead of the records do not count.
 func flipLog(ts *testscript.TestScript, _ bool, args []string) {
 	paths, err := filepath.Glob(filepath.Join(ts.MkAbs(args[0]), "log", "*.log"))
@@ -25,7 +25,7 @@ func flipLog(ts *testscript.TestScript, _ bool, args []string) {
 	data := []byte(ts.ReadFile(newest))
 	end := len(bytes.TrimRight(data, "\x00"))
 	if len(args) > 2 {
-		if end = bytes.LastIndex(data, []byte(args[2])); end < 0 {
+		if end = bytes.Index(data, []byte(args[2])); end < 0 {
 			ts.Fatalf("%s lacks %q", newest, args[2])
 		}
 	}
