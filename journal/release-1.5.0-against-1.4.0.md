@@ -43,3 +43,35 @@ After all seven were killed at 62 s, for one second, the gaps were 15.3, 13.8 an
 - Under noise, answering a moved call from its first copy's receipt would save [its second trip](taking-over.md).
 - A faster replay lengthens [the period of snapshots](when-to-snapshot.md) by itself.
 - Nothing has run on separate machines with these changes.
+
+## Again, after the work on snapshots, the sweep and stalls
+
+The build was b4d59076, on the same kind of machine. No drill had a violation, a refusal or an unanswered command. `rewrite-5m.json` was cut to 60 s, and the two releases took turns.
+
+| | Stolen, s | Worst window, ms | Replicas' cores | Rewrite, s | Saturated, thousands a second |
+|---|--:|--:|--:|--:|--:|
+| 1.4.0 | 82, 5, 1 | 51.7, 37.4, 32.4 | 16.2, 15.9, 15.5 | 18, 15, 14 | 245, 281, 290 |
+| Now | 2, 1, 1 | 31.4, 30.7, 30.5 | 14.1, 13.8, 13.9 | 18, 18, 18 | 285, 311, 301 |
+
+The floor was 22.5 to 24.3 ms. We miss 30 ms by 0.7, and have 0.87 times the cores and 1.07 times the rate. The host disturbed the first run of 1.4.0, which flatters us. The suspected loss at saturation did not show.
+
+| 2 million accounts for 30 s, twice | Worst window of the rewrite, ms | Stolen, s |
+|---|--:|--:|
+| The Go client | 30, 36 | 10, 42 |
+| Diameter, with `--lean` | 44, 42 | 9, 3 |
+| 5G, with `--lean` | 48, 54 | 4, 7 |
+| `noisy-5m.json`, with 21 elections each time | 77, 74 | 2, 29 |
+
+Both gateways miss their 10 ms over the Go client. Under noise, [the simulator's gain](hiding-stalls.md) does not show on real processes. We did not run a starved voter, or twice the rate.
+
+**One voter on 16 cores** ran `national.json` once, on 2df65bc8, while the host took 295 s. It rewrote 100 million accounts in 128 s, in 40 GiB. Its windows had 32 to 171 ms at 300,000 a second, against 30, and up to 1,573 ms in the surge, against 100.
+It answered again 18 s after a clean stop, with a fresh snapshot and no load, which is the best case.
+
+**The median has got worse at high rates.** With 20 million accounts and a quiet host, we ran a shortened copy twice on each build:
+
+| | Whole-run p50, ms | The surge's p50 | The surge's worst window |
+|---|--:|--:|--:|
+| ef149bb4 | 24.1, 22.0 | 36, 32 | 73, 69 |
+| 2df65bc8 | 26.8, 25.7 | 41, 39 | 78, 73 |
+
+[Separate machines](where-the-time-goes.md#after-the-first-changes) hinted at the same. It is not traced. The first suspect is [the new rule for the gap](beats-and-gaps.md), which showed no gain of its own.
