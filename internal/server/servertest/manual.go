@@ -40,10 +40,17 @@ func StartManual(t testing.TB, level int, secure bool, module []byte) *Manual {
 	t.Cleanup(program.Close)
 	m.machine, err = machine.New(machine.Genesis{Seed: 1, Voters: 1, Level: level, Time: m.now.UnixNano(), Module: module}, machine.Options{Loader: loaded{program}})
 	must(t, err)
-	if t.Cleanup(m.machine.Close); secure {
+	if t.Cleanup(m.close); secure {
 		m.credentials = c.Credentials(t, c.Replicas[0].Name)
 	}
 	return m
+}
+
+// close waits for the machine, which hands out a receipt before it has committed the call.
+func (m *Manual) close() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.machine.Close()
 }
 
 // Serve starts a server for m, or for a backend that wraps it, and returns its address.
