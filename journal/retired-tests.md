@@ -40,4 +40,3 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestAClientAtItsLimitLeavesNoGap` | It tested [a rule for the gap that was not kept](beats-and-gaps.md), and went with it |
 | `TestEveryWorkerComesToEveryJob` | It tested [a way of waking workers that was not kept](waking-the-workers.md), and went with it |
 | `TestAnUsherWakesAFewWritersAtATimeAndInOrder`, `TestWritersThatAreStuckOrGoneKeepNoTurn` | They tested [a way of waking writers that lost](what-a-rewrite-adds.md), and went with it |
-| `TestAnOverloadedSweepEndsInTimeAndDoesNoMoreThanThatTakes` | `TestASweepThatGivesWayEndsInTimeAndDoesNoMoreThanThatTakes` has the same bound on the length, and two more cases. It bounds the pace over the first 10 s, and not the first minute, so one limit rose from 50,000 records a second to 100,000 |

@@ -126,3 +126,24 @@ func TestASweepThatGivesWayEndsInTimeAndDoesNoMoreThanThatTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadedSweepEndsInTimeAndDoesNoMoreThanThatTakes(t *testing.T) {
+	const records, tick = 100e6, 10 * time.Millisecond
+	for calls, most := range map[float64]float64{0: 420_000, 500_000: 50_000} { // records a second, in the first minute
+		c := newScenario().Cluster
+		c.Size, c.Voters, c.Records = 1, c.Voters[:1], records
+		c.Voters[0].Wait = time.Second
+		var plan Plan
+		var early float64
+		for ; c.Swept < 1; c.Sweeping += tick {
+			plan = Decide(plan, c)
+			c.Swept += (plan.Sweep + calls*(1-c.Swept)) * tick.Seconds() / records
+			if c.Sweeping < time.Minute {
+				early += plan.Sweep * tick.Minutes()
+			}
+		}
+		if c.Sweeping > longestSweep+time.Second || early > most {
+			t.Errorf("beside %.0f calls a second it took %v, and began at %.0f records a second", calls, c.Sweeping, early)
+		}
+	}
+}

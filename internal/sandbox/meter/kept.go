@@ -10,7 +10,8 @@ import (
 var rewrites *sync.Map
 
 // KeepRewrites has the process rewrite each module only once, and keep the result for good.
-// It is for the start of tests that run hundreds of replicas on the same few modules: see journal/a-faster-ci.md.
+// That saves up to four fifths of a package's time under the race detector. It is off because a replica would never free what it kept.
+// Turn it on at the start of tests that run hundreds of replicas on the same few modules: see journal/a-faster-ci.md.
 func KeepRewrites() { rewrites = new(sync.Map) }
 
 // name lets what is made from s be kept.
