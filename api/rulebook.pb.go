@@ -964,7 +964,9 @@ type PositionReply struct {
 	// The places among the request's others, from 0, of those that have begun.
 	Begun []uint32 `protobuf:"varint,7,rep,packed,name=begun,proto3" json:"begun,omitempty"`
 	// The cluster's format level.
-	Level         uint32 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"`
+	// The id stands for the request's claim, that is at least 2^32, and an unrelated name has claimed the same number.
+	Contested     bool `protobuf:"varint,9,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1055,13 @@ func (x *PositionReply) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *PositionReply) GetContested() bool {
+	if x != nil {
+		return x.Contested
+	}
+	return false
 }
 
 type PingRequest struct {
@@ -6338,7 +6347,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x0fPositionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\fR\x06others\x12\x14\n" +
-	"\x05claim\x18\x03 \x01(\x06R\x05claim\"\xe8\x01\n" +
+	"\x05claim\x18\x03 \x01(\x06R\x05claim\"\x86\x02\n" +
 	"\rPositionReply\x12\x10\n" +
 	"\x03ran\x18\x01 \x01(\x04R\x03ran\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\x04R\bdeclined\x12\x16\n" +
@@ -6348,7 +6357,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12max_argument_bytes\x18\x05 \x01(\rR\x10maxArgumentBytes\x12\x18\n" +
 	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x14\n" +
 	"\x05begun\x18\a \x03(\rR\x05begun\x12\x14\n" +
-	"\x05level\x18\b \x01(\rR\x05level\"\r\n" +
+	"\x05level\x18\b \x01(\rR\x05level\x12\x1c\n" +
+	"\tcontested\x18\t \x01(\bR\tcontested\"\r\n" +
 	"\vPingRequest\"O\n" +
 	"\tPingReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +

@@ -69,9 +69,7 @@ func (c *Client) Ping(ctx context.Context) error { return c.invoke(ctx, false, c
 
 // RetireArchive has one replica forget the archive in a place, and reports whether it knew of one.
 func (c *Client) RetireArchive(ctx context.Context, replica, place string) (known bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
-	defer cancel()
-	err = c.askOnce(ctx, replica, func(ctx context.Context, rpc api.RulebookClient) error {
+	err = c.askInTime(ctx, replica, func(ctx context.Context, rpc api.RulebookClient) error {
 		reply, err := rpc.RetireArchive(ctx, &api.RetireArchiveRequest{Name: strings.ToValidUTF8(place, "?")})
 		known = reply.GetKnown()
 		return err
@@ -80,10 +78,8 @@ func (c *Client) RetireArchive(ctx context.Context, replica, place string) (know
 }
 
 func (c *Client) askReleased(ctx context.Context, name string, ask func(context.Context, api.RulebookClient) (*api.ReleasedLog, error)) (ReleasedLog, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
-	defer cancel()
 	var reply *api.ReleasedLog
-	err := c.askOnce(ctx, name, func(ctx context.Context, rpc api.RulebookClient) (err error) {
+	err := c.askInTime(ctx, name, func(ctx context.Context, rpc api.RulebookClient) (err error) {
 		reply, err = ask(ctx, rpc)
 		return err
 	})

@@ -48,11 +48,25 @@ func (c *Client) Begun(ctx context.Context, sequences []ID) (places []uint32, er
 // Claim ties an id, which must be no sequence's, to a hash for at least thirty days. It is not ok if the id is tied to another.
 // That takes as much room as a sequence.
 func (c *Client) Claim(ctx context.Context, id ID, hash uint64) (ok bool, until time.Time, err error) {
+	claim, err := c.Stake(ctx, id, hash)
+	return claim.Ours, claim.Until, err
+}
+
+// Staked is what has come of a claim.
+type Staked struct {
+	Ours  bool // the id is tied to this hash, and not to another
+	Until time.Time
+	// Contested says that an unrelated name has tied some id to the same hash. It is never set for a hash below 2³², or by a replica of release 1.4.0.
+	Contested bool
+}
+
+// Stake is Claim, with all that the replica says.
+func (c *Client) Stake(ctx context.Context, id ID, hash uint64) (claim Staked, err error) {
 	request := &api.PositionRequest{Id: id[:], Claim: max(hash, 2)}
 	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
 		reply, err := rpc.Position(ctx, request)
-		ok, until = reply.GetRan() == 0 || reply.GetRan() == request.Claim, api.Time(reply.GetKeptUntil())
+		claim = Staked{err == nil && (reply.GetRan() == 0 || reply.GetRan() == request.Claim), api.Time(reply.GetKeptUntil()), reply.GetContested()}
 		return err
 	})
-	return ok && err == nil, until, err
+	return claim, err
 }

@@ -48,6 +48,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [One loop, four lanes](the-loop.md): a replica without I/O, its elections and its clock.
 - [Taking over from a silent leader](taking-over.md): within milliseconds, by consent, and never for mere load.
 - [Hiding stalls](hiding-stalls.md): clients that never came home, answers from a first copy, a limit that is learnt, and heirs that lost.
+- [Full cores, and hosts that stall](full-cores.md): telling them apart, so that only the second cause takeovers.
 - [Executing before commit](undo-log.md): an undo log, and not layers of changes.
 - [A replica in parts](replica-parts.md): packages that own their state, and a proof that nothing changed.
 
@@ -161,6 +162,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Reading people's files](reading-files.md): one place that turns bytes into text.
 - [A first start on empty volumes](first-start.md): telling it from the loss of them all.
 - [Building a release](releases.md): the same bytes from any folder, with no registry.
+- [Checking release 1.5.0](checking-release-1.5.0.md): the old bugs' scripts, level 6's fixtures, the package, and the README's commands.
 - [A guided build](a-guided-build.md): a profile for releases alone, so that CI compiles no more.
 - [A new user's first hour](new-user.md): every stumble of three newcomers, and tests that failed on two cores.
 - [The console, and what operators see](console.md): a survey on demand, liveness, and rotating credentials.
@@ -193,6 +195,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Workers on shared cores](workers-on-shared-cores.md): yielding, smaller blocks, a profile-guided build, and what lost.
 - [Trimming a call](a-trimmed-call.md): fewer passes and copies gave 5%, and why the profile is flat.
 - [What bounds a call](what-bounds-a-call.md): its stages beside the hardware, 5% from stages and trims, and why a generated codec and storing by the drafter lost.
+- [The least gap](the-least-gap.md): why one large voter's median had got worse, and why a longer gap between messages shortens it.
 - [Waking the workers](waking-the-workers.md): a third of them never come, and why one system call for all, which saves a quarter of the lane, is not yet in the product.
 - [The gains together, again](the-gains-again.md): with entries and steps, and a lone slow window.
 - [The waits of `national.json`](the-national-waits.md): no regression at 20 million accounts, and no figures at 100 million.
@@ -202,6 +205,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Catching up](catching-up.md): the newest snapshot, and a copy that races the replay.
 - [What a voter believes after an absence](after-an-absence.md): its own stall is no minority, and it makes up a partition before it serves.
 - [Making it fast on machines of one core](one-core.md): packets, slow hosts, a shared connection, and seven attempts that gained nothing.
+- [One core again, and a drill for 1,000 machines](one-core-again.md): no regression since 1.4.0, a checker that dialled at every poll, and the question that is left.
 - [Against PostgreSQL and etcd](against-others.md): lower waits, and where batched PostgreSQL is faster.
 
 **Checking it**
@@ -239,6 +243,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Every panic and fixed limit in the log's way](panics-and-limits.md)
 - [Checking the promises from outside](promise-check.md)
 - [Checking the promises across the roll, midnights and full disks](promises-across-the-roll.md): every way in, with seven voters and nine.
+- [An independent check of release 1.5.0](promises-of-release-1.5.0.md): takeovers, late copies, the roll and its way back, and a planted bug that was missed at first.
 - [The last check of release 1.4.0](promises-of-release-1.4.0.md): seven voters, true power cuts, and what was not checked.
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What the fixes of release 1.4.0 cost](the-cost-of-level-5.md): no capacity that three pairs of runs can show.

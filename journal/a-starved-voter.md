@@ -28,3 +28,15 @@ One that stands still also sends its clients away in an overload, and holds back
 With 3 million accounts and 400,000 commands offered a second, a starved follower caused no election. The cluster answered 291,000 and 267,000 a second beside it, and 242,000 in the window before, which held the start of the overload. That is one run.
 
 The share takes about a second to pass the mark. A link that fails within that second can still move the lead once. Releases before 1.5.0 report no share.
+
+## The one election of a later run
+
+[One run](release-1.5.0-against-1.4.0.md#bad-machines) of `starved-5m.json` had an election, and its logs are gone. Its host took 122 s of processor time. In that build a starved voter's stalls helped to make the others wary, so that 9 ms of silence could depose the leader.
+That was mended afterwards, and `TestNoTakeoverIsNeedless` has the case. We cannot show that it was the cause.
+
+We ran it nine more times, cut to 45 s, with a tenth or a fifth of the accounts and of the rate. The machine was crowded, with floors of 27 to 234 ms. Every answer was right.
+Six runs had no election, and three had one. In one the leader's own loop had stood still for 116 ms, and in two it handed over because it kept stalling. So none was the starved voter's doing.
+In the simulator, with brief stops of every host beside it, a starved voter caused no takeover in 40 tellings at the leader's site, or in 40 at another.
+
+[Six runs on a quiet machine](full-cores.md#what-we-did) starved a follower for 14 s, at the full size and rate. The three of the present build had no election for it, and the windows that lay within that time had 29 to 30 ms.
+One of the three runs before it had one more election than its frozen leaders explain. Its last window, in which the starving ended, had 48 ms. We kept no logs there, so that one is not traced either.

@@ -3,7 +3,7 @@
 **The question.** Is Rulebook worth having, beside a stored function in a replicated database? We aimed at three times the rate of
 batched PostgreSQL, and a rewrite five times as fast at a lower p99. **We met only the lower p99.**
 
-[The fifth round](#the-fifth-round) has the latest figures. [compare/](../internal/proof/compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
+[The fifth round](#the-fifth-round) has the latest figures from one machine, and [the sixth](#the-sixth-round-on-separate-machines) those from separate ones. [compare/](../internal/proof/compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
 quiet machines of 32 cores. The *new* figures are of one run, with Rulebook at **9a812c0** (`--systems rulebook,postgres --styles few,many,batched,gateway`).
 The *older* are from the other machine, with f80f9cd, and of one to three runs. The money added up in every trial.
 
@@ -94,7 +94,7 @@ The first run of each was the worst, and the host kept Rulebook's processors wai
 | PostgreSQL, gateway, one worker | 6.2, 4.5, 5.2 | 336, 75, 72 |
 | The same, four workers | 4.7, 2.3, 2.4 | 2,376, 741, 608 |
 
-Against one worker the times overlap. Rulebook's have not changed since the last round, and PostgreSQL's were slower here, so that is no gain of ours.
+Against one worker the times overlap. Rulebook's have not changed since the last comparison, and PostgreSQL's were slower here, so that is no gain of ours.
 
 We looked for a gain and took none. A profile of one replica under this traffic is flat: the sandbox takes a sixth and the front door an eighth.
 Rulebook runs every command seven times, and used 2.6 times PostgreSQL's processor time over these trials, including its setup and checks. The sweep could start faster, but its slow start protects the p99 of a full-size rewrite,
@@ -140,3 +140,98 @@ PostgreSQL missed 8,025 commands in its first run at the higher rate. Nothing el
 | PostgreSQL | 538, 498 and 488 | 3.8, 1.0, 1.0 |
 
 So Rulebook used 2.9 times the processor time. Twice PostgreSQL's rate remains out of reach when seven replicas share one machine.
+
+## The sixth round: on separate machines
+
+**The question.** On one machine, seven replicas that each run every command share 32 cores, while PostgreSQL's standbys do little, and its primary can take most of them.
+Does Rulebook sustain twice PostgreSQL's rate, at a lower p99, when each member has 8 cores of its own? And how much processor time does each use there?
+Only separate machines can say. The smallest cluster that does has eleven: seven members, a load at each site, and the drill's checker.
+
+### First, a faster PostgreSQL
+
+With only 8 cores, the primary's cost for each command matters more, and so do the bytes of log that it sends to six standbys. So we tuned both again.
+One connection applied a million commands in batches of 400, half of them to busy accounts, with no standbys and its disk in memory. The machine was busy, and the six ways took turns.
+
+| A batch | µs a command, each run | Bytes of log a command |
+|---|--:|--:|
+| As before: lock and read the rows, then update them | 16.0, 18.2, 19.9 | 170 |
+| Read without locks, which only a gateway may do | 13.9, 18.7, 19.3 | 121 |
+| Update first, and put right the few accounts that were short | 11.1, 13.5, 14.0 | 124 |
+| As before, but prune a page only when it is full | 14.5, 17.2, 21.2 | 122 |
+| Read without locks, and prune so | 11.6, 16.3, 18.0 | 73 |
+| **Update first, and prune so** | **10.9, 11.9, 13.1** | **76** |
+
+All six moved the same money, and in the last two runs we compared a hash of their answers, which was the same. The table's low `fillfactor` had made PostgreSQL prune a page after every update, so it is now raised once the rows are in.
+**The earlier rounds therefore understate PostgreSQL:** its primary spent about half as much again on each command as it needed to.
+
+A gateway's batch may now hold 8,192 commands, up from 2,048. The generator has a goroutine for each site, since one fell behind at 800,000 a second against a ledger that did nothing.
+A rewrite may now be *paced*: it waits for the standbys after every 2,000 rows.
+
+### The answer
+
+**No. The highest rates are level, and Rulebook uses 3.3 times the processor time.** Its p99 is about half of PostgreSQL's up to 240,000 a second and during a rewrite, and no better in the median run above that.
+
+PostgreSQL 15.20 and Rulebook, at commit a4c1f3ad, took turns on the same seven virtual machines (AMD EPYC, 8 cores, 32 GiB), with round trips of 10, 20 and 30 ms. PostgreSQL went first in each run.
+It had huge pages, and 2.5 to 5 GB of log files that we made beforehand. Rulebook had its defaults and an unguided build. The network is a tunnel that uses the machines' own cores, and their hosts took a varying share of those.
+Rulebook's rates came by 24 connections, as PostgreSQL's did, since 1,000 had overflowed the tunnel at 300,000 a second that morning. The machines were ours for 15 minutes, so not every run has every rate.
+
+*Cores* are those of the seven members' processes together, and of the busiest. *Machines* adds the tunnel and all else on the seven. *Stolen* is from all seven, and from the worst.
+Rulebook's waits and floor are those of the worse of two 5 s windows, and PostgreSQL's cover all 10 s. PostgreSQL's floor comes from a separate probe that goes the same way as often.
+
+| Rate | System | Run | p50, ms | p99, ms | Floor, ms | Cores | Machines | Stolen | Note |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 120,000 | PostgreSQL | 1 | 51 | 98 | 56 | 4.7, 2.6 | 8.2 | 3.7, 2.1 | 1.6 stolen from the primary |
+| | | 2 | 58 | 158 | 51 | 4.4, 2.4 | 7.2 | 2.3, 2.2 | 2.2 from the primary |
+| | | 3 | 36 | 56 | 60 | 5.1, 2.7 | 9.3 | 0.1, 0.0 | |
+| | Rulebook | 1 | 22 | 39 | 30 | 14.2, 2.4 | 21.0 | 1.7, 1.3 | 1.3 from the leader |
+| | | 2 | 24 | 58 | 56 | 14.7, 2.2 | 21.0 | 3.7, 1.9 | 3.1 from a machine of the load |
+| | | 3 | 19 | 32 | 26 | 14.3, 2.4 | 20.4 | 0.2, 0.1 | |
+| 180,000 | PostgreSQL | 2 | 45 | 86 | 32 | 6.1, 3.2 | 9.4 | 0.6, 0.5 | |
+| 240,000 | PostgreSQL | 1 | 140 | 346 | 72 | 6.6, 3.7 | 9.1 | 3.0, 2.5 | 2.5 from the primary |
+| | | 2 | 50 | 87 | 57 | 7.0, 3.7 | 10.2 | 0.4, 0.3 | |
+| | | 3 | 45 | 75 | 32 | 6.9, 3.7 | 10.2 | 0.0, 0.0 | |
+| | Rulebook | 1 | 33 | 66 | 40 | 21.0, 3.6 | 26.4 | 2.2, 2.0 | 2.0 from the leader |
+| | | 2 | 26 | 52 | 62 | 22.4, 3.7 | 27.5 | 5.8, 3.8 | 2.6 from a machine of the load |
+| | | 3 | 20 | 37 | 27 | 21.0, 3.3 | 26.8 | 0.2, 0.1 | |
+| | | 4 | 27 | 50 | 30 | 22.1, 3.7 | 28.1 | 2.8, 1.9 | |
+| 340,000 | PostgreSQL | 1 | 204 | 456 | 70 | 8.6, 4.8 | 11.3 | 2.9, 1.8 | 1.8 from the primary |
+| | | 2 | 68 | 118 | 48 | 8.7, 4.6 | 11.9 | 0.3, 0.2 | |
+| | | 3 | 58 | 105 | 33 | 8.3, 4.6 | 11.6 | 0.1, 0.0 | |
+| | Rulebook | 1 | 45 | 188 | 38 | 28.7, 4.5 | 33.9 | 1.6, 1.4 | The lead moved off the slow host |
+| | | 2 | 31 | 123 | 53 | 29.9, 4.7 | 35.0 | 2.4, 1.4 | 2.2 from a machine of the load |
+| | | 3 | 25 | 71 | 47 | 26.6, 4.1 | 32.1 | 0.1, 0.1 | 1.7 from a machine of the load |
+| 480,000 | PostgreSQL | 1 | 408 | 2,499 | | 10.7, 5.8 | 12.2 | 1.2, 1.2 | 1.2 from the primary. It missed 38,511 commands |
+| | | 3 | 106 | **213** | 39 | 10.7, 6.0 | 14.0 | 0.0, 0.0 | |
+| | | 4 | 91 | **212** | 37 | 10.7, 5.9 | 14.6 | 0.7, 0.5 | |
+| | Rulebook | 1 | 204 | 805 | 32 | 36.3, 5.6 | 41.6 | 1.7, 1.4 | |
+| | | 2 | 335 | 1,057 | 52 | 35.9, 5.5 | 40.8 | 2.2, 1.4 | |
+| | | 3 | 53 | **191** | 60 | 35.3, 5.4 | 40.5 | 0.4, 0.3 | 3.2 from a machine of the load |
+| | | 4 | 83 | **212** | 36 | 37.9, 5.7 | 43.3 | 1.3, 0.8 | |
+| 570,000 | PostgreSQL | 4 | 282 | 2,294 | 45 | 11.4, 6.4 | 15.1 | 1.0, 0.5 | It missed 19,163 |
+| | Rulebook | 4 | 936 | 2,060 | 29 | 37.5, 5.9 | 41.4 | 0.9, 0.5 | It answered about 505,000 a second |
+
+So PostgreSQL sustained 480,000 a second in two runs of three, and Rulebook in two of four. Rulebook sustained 340,000 in all three, and PostgreSQL in two. Neither sustained 570,000.
+PostgreSQL's money added up in every trial. Rulebook passed all the drill's checks, and refused nothing.
+
+| Rewriting a million records at 30,000/s | Runs | Time, s | p50, ms | p99, ms | Floor, ms | Cores | Stolen, from all seven |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Rulebook, 1,000 connections | 1, 2, 3 | 7.3, 8.3, 7.1 | 18, 21, 18 | **35, 42, 35** | 25, 29, 25 | 14.3, 14.2, 14.1 | 1.1, 3.1, 0.4 |
+| PostgreSQL, paced | 1, 3, 4 | 32.8, 13.9, 13.2 | 89, 39, 37 | 210, 75, 59 | 64, 36, 30 | 3.4, 5.0, 4.8 | 5.7, 0.9, 0.7 |
+| PostgreSQL, one worker | 1, 3, 4 | 12.9, 6.8, 6.2 | 2,654, 643, 401 | Missed 78,061, then 2,093 and 1,114 | 123, 90, 65 | 4.6, 5.8, 6.1 | 5.7, 0.3, 1.3 |
+| PostgreSQL, four workers | 1, 3, 4 | 9.9, 6.0, 5.7 | 7,193, 2,048, 1,929 | Missed 132,210, 26,892 and 33,067 | 95, 66, 66 | 4.8, 5.9, 6.1 | 4.0, 0.3, 0.6 |
+
+Rulebook's p50 and floor there are those of the worse window that the rewrite overlaps.
+
+**What it shows.**
+
+- **Both end at about half a million a second, with about 7 of a machine's 8 cores busy.** At 480,000 the primary spends 12 µs on a command, and Rulebook's busiest replica spends 11 to 12. To double PostgreSQL's rate, a replica must halve that.
+  A standby spends under 2 µs, while every replica runs every command. That is the whole difference in processor time: 75 µs a command in all, against 22.
+- **PostgreSQL's first run says more about its host than about it.** Up to 3.2 cores were stolen from the primary, which cannot move as Rulebook's lead did. Run 3 was the quietest for both.
+  Its p99s were 32, 37, 71 and 191 ms for Rulebook, against 56, 75, 105 and 213.
+- **The network probably limits PostgreSQL's unpaced rewrites.** Its primary sent 410 to 460 MB a second, whether with one worker or four, and commits queue behind that log. A faster network would do better by it, as one machine did.
+  Rulebook's busiest replica sent 11 MB a second, since each rewrites its own records. At 480,000 commands a second they sent 200 and 50.
+- **Pacing is PostgreSQL's best way to rewrite here,** and takes nearly twice Rulebook's time, at twice its p99.
+
+**Our wrong guess.** We expected cores of their own to favour Rulebook, whose seven replicas had shared 32. They took it from about 340,000 to 480,000 a second, but the tuned PostgreSQL gained as much.
+
+**Not tried:** 1,000 connections at these rates, a guided build, a later PostgreSQL, and feeding site C's standbys from other standbys, which would spare the primary a third of its traffic.

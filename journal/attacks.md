@@ -230,7 +230,7 @@ After the fixes, all 33 targets ran for ten minutes each at 61e3fc0, and `FuzzTr
 `FuzzDecode` later failed once at its time limit too. Its output was not kept, so we cannot prove the cause, but that race fits: a target with an empty body failed that way in 4 of 400 runs of 0.3 s under Go 1.26.8.
 Both targets of that name then passed 300,000 executions. Give the fuzzer a count, as in `-fuzztime 300000x`, which sets no deadline.
 
-Someone else read the two tests that this round rewrote, `TestStrangersCannotFillARoom` and `TestEnginesThatDisagreeBlock`, beside the old ones. Each checks all that it did, and more.
+Someone else read the two tests that these fixes rewrote, `TestStrangersCannotFillARoom` and `TestEnginesThatDisagreeBlock`, beside the old ones. Each checks all that it did, and more.
 
 ## A third round
 

@@ -61,7 +61,7 @@ Once answers queued for 5 ms, [the earlier rule](what-callers-leave.md) let the 
 So a little queueing bought a long gap, even with cores to spare. One voter on 16 cores, at 300,000 a second in a sweep, had a p99 of 24 to 52 ms with it, and 18 to 44 with none.
 
 - **The gap is now at most the queueing beyond 10 ms,** averaged over about 50 ms. So it never costs more than the queue that it might shorten, and one short stall brings none.
-- **The least gap begins at nine tenths of the replica's cores,** and not three quarters. That voter did better with no gap at 89%, and needed one at 96%.
+- **The least gap begins at nine tenths of the replica's cores,** and not three quarters. That voter did better with no gap at 89%, and needed one at 96%. [This lost, and was undone](the-least-gap.md).
 - **A gap ends once sixteen calls wait,** or 4 KiB of an HTTP/2 connection. It is meant for many quiet clients, and saves nothing on a busy one.
 
 Among seven voters on one machine, the rule makes no difference that we could measure:

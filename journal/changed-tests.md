@@ -1368,9 +1368,24 @@ The planted faults that name sets of voters or offers follow the new text. **Rev
 | The probation's search, and the upgrade from 1.1.0 | With `-short` they have four seeds, and none. The probation's tests compile their rules | As strict without `-short`, which CI runs too. The race detector sees fewer seeds |
 | The transport's harness, and the client's test of overload | Repeats of a probe are dropped, and dials take turns | As strict. No assertion has changed, and no other frame is dropped |
 | Planted faults, and tests of moved code | They follow the source's new text and names | As strict. Each plants the same fault |
+| The tariff's searches | With `-short` they try fewer histories, and three tests of busy accounts are skipped | As strict without `-short`, which CI runs too. The race detector sees fewer, and they run on one goroutine |
+| `servertest.Manual` | It closes its machine under its lock | As strict. No assertion has changed |
+| `TestAnHeirThatCannotWinIsSoonReplaced` | It came to allow 55 ms, and not 100 | Stricter. It had passed even if a deposed leader never campaigned at once. The opposite fault fails `TestALeaderWhoseLastBatchesAreLateLetsItsHeirWin` |
 | The audit, the drill and `trust.txtar` | They pass `--trust caller`, which `init` no longer assumes | As strict. They run as before, and the script also requires the new default |
 
 ## A bit that flipped behind a call's first copy
 
 `flipped-bit.txtar` damages a log just before a call, and expects an override to lose that call. Once, on a very busy machine, the call survived. The test flipped a bit before the call's *last* copy, and a call that is sent again is logged again.
 That run's log was not kept, so we infer the cause: sending the call several times under one key gives the same failure. The test now flips the bit before the first copy. With one copy that is the same bit, and no assertion has changed.
+
+The 5G gateway now [refuses the repeat of a request that has no name](the-5g-gateway.md#a-check-of-that-argument), so four tests that expected the first answer have changed. `TestEveryVersionChargesEachRequestOnceAtEitherGateway` gives its message a reference, and `TestEqualReportsOfOneSecondAreNotTakenForCopies` numbers its containers from 1.
+`TestEventsWithNoIdentifierAreToldApartByAllThatTheySay` expects the refusal. So does `TestFree5GCsClient` where nothing is numbered, and it has a new case with numbered containers. Each still checks the same charges.
+**Review:** the first was weaker, since it no longer sent an unnamed event under every version. It now sends both kinds. The others are as strict.
+
+[A file of calls is now refused under another name](bugs/batch-runs-again-under-another-name.md). So the colleague in `refund.txtar` passes a new `--key`, and still races the payer. `batch.txtar` expects 8 KiB of receipts in place of 4, and `batch-credentials.txtar` the new advice.
+
+**Review** of those two changes, from their diffs: each test is as strict for the new behaviour, and no check of a charge or a balance is gone. `TestFullCoresCauseNoTakeoverInAnyTelling` only lost its mark as a known bug. **Review:** as strict.
+
+The script that records level 6 filled a quota by calling until one call failed, each with a timeout of a second. On a full machine a call was ordered after that deadline, and rightly refused, so the loop ended early.
+The script was wrong to hold the cluster to a second. It now repeats a late call under its key, and ends only at the quota's refusal, which both of its loops must now see. The recorded fixtures have not changed.
+**Review:** the test was wrong, but our first mend was weaker, since it repeated a call after any error. It now repeats only one that is late, as the reviewer asked.

@@ -237,3 +237,98 @@ Each figure is of one run, unless several are listed. The full-size ones are of 
 | 200 machines of one core, with 93 observers, at 10,000/s | **215 ms,** slowest 479 ms, rewritten in 262 s | 100 ms, 500 ms, 5 min |
 
 We have run the fleet on 200 machines, and never on the 1,000 that it was specified for. [PostgreSQL and etcd](against-others.md) have a page of their own.
+
+## Release 1.3.0
+
+The two releases took turns, on virtual machines whose other tenants took up to 4.6 of 8 cores. Each figure is of one run, unless several are listed.
+
+### Thirty million accounts
+
+Seven machines of 8 cores and 32 GiB, at three sites. [The journal](three-questions-for-many-machines.md) has the hosts' share of each run.
+
+| `rewrite-30m.json`, cut to 150 s: 60,000 commands/s | Measured | Release 1.2.0 | Target |
+|---|---|---|---|
+| Worst window | **99, 135 and 88 ms** | 1,200, 84 and 188 ms | 50 ms |
+| The same, with no upgrade | 98, 146 and 67 ms | | |
+| Slowest command | **465,** 227 and **448 ms** | 2,521, 155 and 334 ms | 250 ms |
+| Rewrite of every record | 27, 27 and **98 s** | 129, 110 and 132 s | 30 s |
+| Price change | 0.96, **1.1** and 0.9 s | 1.4 to 2.0 s | 1 s |
+| A replica's memory, and disk | 17 and 14 GiB | 16 and 13 GiB | 18 and 23 GiB |
+
+The third run and its control were ended before their checks had finished, and the first control raised an alarm for a slow disk. These hosts varied too much to show whether a rewrite stays within 1.2 times its control.
+On quieter ones, two slightly earlier builds had worst windows of 76 and 46 ms, and 1.2.0 had 46 ms.
+
+### The national carrier
+
+No machine that we have shows its rate and its size at once, so these are separate results. **Neither meets its target.**
+
+| Rate: `national.json --accounts 30000000`, on the seven machines above | Measured | Target |
+|---|---|---|
+| Worst window in a rewrite at 300,000/s | **293 ms** on quiet hosts, where most had about 100. **3.6 s** on busy ones | 50 ms |
+| Answers a second in a surge to 600,000 | **536,000** on the quiet hosts, and **230,000 to 430,000** on the busy ones, where 1.2.0 gave about 200,000. **Some were refused,** and retried | Within 2% |
+| The leader's site lost at 300,000/s | A gap of 770 ms, and then windows of **91 to 637 ms** | 1 s, 80 ms |
+| Catching up from an empty disk at 300,000/s | 133 s | 8 min |
+| Answering again after all seven restart | 58 s | 120 s |
+
+| [Size](the-national-waits.md): `national.json --voters 1 --shared-cores 16`, with 100 million accounts | Measured | Target |
+|---|---|---|
+| Rewrite of every record, and memory | 106 s, 41 GiB | 5 min, 48 GiB |
+| Worst window at 300,000/s | **196 ms,** and **14.5 s** on a very busy host | 50 ms |
+| Answering again after a restart | 106 s | 120 s |
+
+Those are from two runs of earlier builds. The drill failed both for an alarm about the disk, as it did the run on quiet hosts above. A third attempt did not finish.
+
+### One machine
+
+The seven replicas and the load shared 32 cores, with 5 million accounts.
+
+| What | Measured | Release 1.2.0 | Target |
+|---|---|---|---|
+| [`rewrite-5m.json`](the-lone-slow-window.md), cut to 65 s: worst window | 58, 37 and 67 ms | 234, 76 and 66 ms, on another machine | 70 ms |
+| Its rewrite, and its price change | 15 to 16 s, and 0.8 to 0.9 s | 35 to 56 s, and 1.4 to 1.9 s | 20 s, 1 s |
+| [`saturate-5m.json --rate-scale 1.5`](the-gains-again.md): thousands of answers a second | **228, 241 and 250** | 111, 175 and 179 | 1.75 times |
+| In that overload: the worst rate over the best | **83, 75 and 78%** | 45, 73 and 73% | 90% |
+| In that overload: the least served client over the mean | 86, 83 and 86% | 83, 72 and 80% | 50% |
+| [`midnight.json --no-faults`](midnight.md), cut to 95 s: worst window as every account renews | 36, 39 and 37 ms, against controls of 151, 33 and 34 | | 1.25 times |
+| [`nine-voters.json`](healing-after-a-lost-site.md), with 4 million accounts: gaps as a site and then the leader are lost | 344 to 466 ms | | 1 s |
+
+The rewrite's controls had worst windows of 92, 65 and 124 ms, from slow spells that we have not traced. So 1.2 times the control is **not shown** here either. At this size, that release let a snapshot's turn pass during the rewrite.
+
+### The fleet
+
+`fleet.json` ran on 200 machines of one core, with all 100 replicas and 900 clients. It has never run on the 1,000 machines that it was specified for.
+
+| What | Measured | Release 1.2.0 | Target |
+|---|---|---|---|
+| Worst window at 10,000/s, and slowest command | **164 ms,** 483 ms | 216 ms, 1,278 ms | 100 ms, 500 ms |
+| Rewrite of every record | 80 s | 49 s | 5 min |
+| Gap when the leader is killed | 399 ms | | 2 s |
+
+### Against PostgreSQL
+
+[The comparison](../internal/proof/compare/README.md) gives both seven members, the same three sites' delays and the same traffic, on one machine of 32 cores. PostgreSQL runs a far simpler command, behind a gateway that batches.
+These are the medians of [three alternating runs](against-others.md#the-fifth-round), with the worst in brackets.
+
+| | p99 at 240,000/s | p99 at 340,000/s | Rewriting a million records at 30,000/s | p99 meanwhile |
+|---|--:|--:|--:|--:|
+| Rulebook, 1,000 connections | 81 ms (81) | 412 ms (519) | 4.2 s (4.4) | 28 ms (29) |
+| PostgreSQL | 97 ms (233) | 559 ms (2,015) | 4.5 s (4.5) | 81 ms (82) |
+| The same, rewriting with four workers | | | 2.4 s (2.6) | 737 ms (836) |
+
+We aim at twice its rate, and **are about level,** on 2.9 times its processor time.
+
+## Release 1.4.0
+
+These are three runs each on one machine of 32 cores. The journal has [the method](the-cost-of-level-5.md).
+
+| What | Measured | Target |
+|---|---|---|
+| `failover.json`: the gap when the leader is killed | 324, 337 and 588 ms | 1 s |
+| When its site is cut off | 459, 622 and 426 ms | 1 s |
+| When it is paused | 455, 504 and 520 ms | 1 s |
+| `rewrite-5m.json`: worst window | **70.1,** 60 and 54 ms | 70 ms |
+| `saturate-5m.json --rate-scale 1.5`: thousands of answers a second | 258, 282 and 292 | |
+| 60,000 requests a second through Diameter, on a million accounts: the window of a price change | **78,** 55 and **69 ms** | 60 ms |
+| The same: the worst window of a rewrite | **74, 69 and 99 ms** | 60 ms |
+
+Gaps were not measured again on separate machines, where earlier releases had some of [1 to 2.1 s](waits-that-nobody-had-explained.md#gaps-of-1-to-21-s).

@@ -92,8 +92,8 @@ So each voter now reports whether a batch has lately waited 40 ms while its loop
 
 ## What the tests of two seeds hide
 
-Told 40 times, `TestNoTakeoverIsNeedless` has one to three takeovers in 14 tellings of "cores are full", where it had one in a single telling before these changes. It has some in 5 tellings of "hosts are throttled".
-We think that the first stalls make the voters wary, and have not traced it. With full cores, those tellings have a mean p99 of 67 ms, against 61 in the others, and no longer a longest wait. On throttled hosts the two are alike.
+Told 40 times, `TestNoTakeoverIsNeedless` had one to three takeovers in 14 tellings of "cores are full", where it had one in a single telling before these changes. It had some in 5 tellings of "hosts are throttled".
+That has since been [traced and mended](full-cores.md) for full cores. With full cores, those tellings had a mean p99 of 67 ms, against 61 in the others, and no longer a longest wait. On throttled hosts the two were alike.
 
 ## What stands in the way
 

@@ -25,11 +25,32 @@ That needs each row's line afterwards. Reading the file twice would rule out pip
 - A tester imported an export of v2 under v3, which took its millionths for billionths, and only said that `rollover` was left out. An export gives every field, so above layout 1 such a line is now rejected.
   Two layouts with the same fields still looked alike, so [each line now names its layouts](bugs/an-export-of-another-layout-is-misread.md).
 - Without `--rejects`, one bad row leaves no cluster.
-- Kept old rows were at first left out with a notice. They are the only way back from a wrong conversion, so the import now fails unless `--discard` names them. Rejecting their entries would have made a cluster that lacks most accounts.
-  Carrying them over is an open bug. A table of old rows takes its schema from the version that wrote it, which a new cluster lacks, and an export holds values and no schemas. From `{"balance":5}` nobody can tell an int32 from an int64, which a mending conversion must declare exactly. So it needs the schemas in the export, and a new form of the catalog.
+- Kept old rows were at first left out with a notice. They are the only way back from a wrong conversion, so next the import failed unless `--discard` named them. Now [they come along](#old-rows).
 - `--pause` is off, since a forgotten pause would stop the renewals of idle accounts. The overdue timers are counted before any replica starts.
 
 CSV goes through the sheets' own reader of cells, on a moving window, so both take the same spellings. Of 118 variants of two samples, none was misread. Times with a space in place of the T were refused at first, and are now read, since PostgreSQL writes them.
+
+## Old rows
+
+Keeping old rows is a migration's default, so most exports have some, and those did not come back the same. A table of old rows took its type from the version that wrote it, which a new cluster lacks.
+From `{"balance":5}` nobody can tell an int32 from an int64, which a mending conversion must declare exactly.
+
+| Where the type comes from | Why not, or why |
+|---|---|
+| The importing rules' conversion | It describes only the layout before theirs, and a later change of prices need not have it |
+| The old module, named by a flag | The operator must have kept it, and the default would still fail |
+| A first line of the file | Programs that read an export expect a key on every line, and `sort`, `split` or `grep` would lose it |
+| **Each line that has an old row** | Chosen. Lines stay independent. The price is a longer line, until those rows are dropped |
+
+The type is in the short form that errors already show, such as `{balance int64}`. The stored form does not depend on the fields' offsets, so those are left out.
+The catalog writes the type only after a kept table that no version declares. So no other cluster's bytes or hashes changed.
+
+We guessed that the type would add a third to a line. Lanterna's is about 1.2 KB, so 20,000 accounts with two old rows each took 101 MB in place of 51. With gzip they took 7.8 MB in place of 6.9.
+That export, imported and exported again, had the same lines.
+
+This showed a second way in which the lines differed. Tables were printed in the order of their ids, which is that in which the cluster met them, so an upgraded cluster and an imported one disagreed. They are now in the order of their names.
+
+Rows of a table that the rules no longer declare are still rejected, by name. Their shares of the totals come from an earlier version's code, which no export can carry.
 
 ## Speed
 

@@ -56,6 +56,22 @@ After a rewrite, while no proven rules can run, the stored value needs no truste
 | Count each key once | A caller can spoil eleven keys, and rules that spoil one busy key would stay |
 | Stop noting a caller's writes after its window | It could then spoil a row unnoted, and roll back sound rules |
 
+### Why both are still open in release 1.5.0
+
+A second model looked for a small change at level 6, and found none that is safe. Two demands meet here: no untrusted caller decides alone, and a jump in a trusted caller's failures counts.
+When one caller's value makes the other's calls fail, the probation must know who wrote that value. The notes lack that before the upgrade, and once they are full. The stored value comes of convicting without that knowledge, and the flood of acquitting without it.
+
+| Option | Why not |
+|---|---|
+| Note each key once for each party | The flood's test would pass, since it writes one key. A flood of 65,536 keys would still work |
+| Give each party its own room, or keep a Bloom filter | A party that has filled its room may have written any key, so the verdict is today's |
+| Note an untrusted write only if another party has written that key | A value that is stored just before a gateway's write would then roll back sound rules. That is the first bug again, now during the probation too |
+| After a rewrite, count a shared failure only on keys that were written since | It ends the stored value's second case. But rules that fail everybody would stay if the unproven version before them did so too |
+| Keep each key's untrusted writers in its entry | It ends the flood, and the stored value unless that was copied. But it changes the form of every record, and a row that a stranger has ever written could never convict |
+
+The flood is the milder. It leaves the version with its alarm, and gives a caller little that it lacks anyway: in the same test, one write to the gateway's account has the same effect, and that is the case which no program can tell apart.
+The flood only spares it knowing the key, or being allowed to write it.
+
 ## Floods
 
 A caller that sends 10,000 good calls could end a probation before anyone else had called. Leaving out the busiest untrusted caller for good would keep a sole gateway's versions unproven for ever, and an unproven version holds up some upgrades.

@@ -45,7 +45,7 @@ No current client uses it. We ran the commands of both releases against replicas
 ## What was needless
 
 Almost nothing. `staticcheck` is clean. `deadcode`, with tests and every build tag, finds only `View.Caller` and its helper in the SDK, which are there for rules to call.
-The largest repeated runs among this round's lines are lists of imports. We deleted `witness.Forget`, which only the drill had used.
+The largest repeated runs among the new lines are lists of imports. We deleted `witness.Forget`, which only the drill had used.
 
 ## The size, before and after
 

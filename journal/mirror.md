@@ -47,11 +47,11 @@ Keys that the sweep changed wait behind those that were called. A second positio
 | Again | 2.1 s, 4.8 s | 102 s | 6.2 ms | 4.4 GiB |
 | Again | 1.3 s, 4.7 s | 112 s | 5.8 ms | 4.5 GiB |
 
-So it meets 5 s with little to spare when everything shares one machine. An entry costs PostgreSQL 27 µs, twice a row of history. Holding the swept ones back while the history lags would be the next step, and then COPY's binary form.
+So it meets 5 s with little to spare when everything shares one machine. An entry costs PostgreSQL 27 µs, twice a row of history.
 
 With a million accounts and the tables locked for 40 s, the mirror's memory stayed at 1.3 GB.
 
-**On a real disk the 5 s have not been shown.** Two million accounts ran twice with PostgreSQL on a virtual disk, with fsync, 4 GB of buffers and 1 GB of log, at 60,000 calls a second. The host took much of the cores' time, and the voter itself fell seconds behind.
+**On a real disk it first missed the 5 s.** Two million accounts ran twice with PostgreSQL on a virtual disk, with fsync, 4 GB of buffers and 1 GB of log, at 60,000 calls a second. The host took much of the cores' time, and the voter itself fell seconds behind.
 
 | Cores, and the host's share | The history's lag before the upgrades, at most, and at the rewrite's end | Of the entries, at most | Last 50 charges, p99 | Memory |
 |---|--:|--:|--:|--:|
@@ -71,7 +71,36 @@ A third run there, with an ext4 disk, fsync and 8 GB of buffers, lost almost not
 | 108 to 117 | Down to 1 s | It replayed the rewrite, which the ledger had begun at about 100 |
 | From 117 | 0.4 to 1.5 s | The entries were still being loaded, so PostgreSQL had as much to do as in a rewrite |
 
-So the disk keeps up with 60,000 calls a second, and the miss is the backlog of a burst. An upgrade that meets a mirror which has caught up is still unmeasured on a real disk. The next step is to share a large batch's movements among the connections, as its history is.
+So we guessed that the miss was only the backlog of a burst. That was half of it.
+
+### What limits it on a disk
+
+We began the load only once the mirror had caught up, and sampled `pg_stat_activity` each second. That was two million accounts on 14 cores of a busy machine, with 4 GB of buffers and 2 GB of log. The history still lagged by 2.7 s at the median, and 7.1 s at most. There were two limits:
+
+- **Under load, the history's connections mostly waited for PostgreSQL's log,** which the entries were filling. So a filing now waits until no batch of history does, for at most 5 s. Keys that change again meanwhile are written once, so there is less log too.
+- **In the burst, the connection that books the movements was alone for half of the time.** It copied them to a temporary table, inserted them from there, and summed them. Now they are copied straight to their table, and the mirror's cores sum them.
+
+Sharing the movements among the connections would gain more in a burst. We did not build it, since a reader could then see half a transfer in that table.
+
+Each change by itself, catching up on one archive of a million openings and 830,000 calls. PostgreSQL was in memory, on 8 cores with the mirror, and the three took turns:
+
+| Design | Commit | Seconds until the history has it all | PostgreSQL's log by then, MB |
+|---|---|--:|--:|
+| Before | f968d0bb4 | 25.7, 24.4, 24.4 | 1,624, 1,509, 1,614 |
+| The entries give way | d8a5d2c40 | 23.0, 22.0, 22.5 | 1,328, 1,303, 1,304 |
+| And the movements are copied straight | 8715eed92 | 21.6, 20.5, 21.8 | 1,251, 1,242, 1,200 |
+
+With both, five million accounts ran on the separate quiet machine, with the disk and the settings of the third run above, once each:
+
+| The load begins | The opening's lag, at most | Caught up with that | From the change of prices on: median, and most | Last 50 charges, p99 | Memory |
+|---|--:|--:|--:|--:|--:|
+| Two minutes after the opening | 41 s | Before the load | 1.1 s, 3.1 s | 2.4 ms | 6.7 GiB |
+| At once, as before | 39 s, and before 68 | After about 45 s, and before 117 | At most 1.7 s, and before 12.8 | Not taken | Not taken |
+
+The second run was sampled every 0.6 s, and stopped just after the rewrite. It had one stall of 6.3 s, some 15 s before the change of prices, and we did not find out why. The old code was not run there with the late load.
+
+**A slow disk still breaks the 5 s.** We repeated the run of two million with the entries giving way, but other programs then saturated the disk. The lag was 19 s at the median and 42 s at most, and the history's connections often waited for the log with no entries being written.
+So that run says nothing of the change, whose gain on a disk by itself is unmeasured. What is left is the history's own log. Its index is in random order, so each checkpoint logs most of its pages again. A larger `max_wal_size` and `wal_buffers` are the next things to try, and then an hour of history.
 
 ## A change of prices
 

@@ -24,3 +24,14 @@ Seven voters ran in network namespaces, at 3,000 calls a second, with `tc qdisc 
 | 3 s | 6.0 s, 3 s | 0.74 s, 237 ms | 0.87 s, 354 ms |
 
 We had guessed that early detection would do. It does only while the queue is still shorter than a lease.
+
+## A false alarm
+
+On seven separate machines, a leader raised the alarm 0.8 s after it had won, and failed a drill. It had sent 1.3 MB in that second, and leaders there sent 15 without trouble.
+The logs show that the network had stalled: three voters lost the leader's whole site for a moment. The rule had two faults, and `TestALinkIsNotBlamedForOtherTroubles` now has a case that failed for each.
+
+- **One prompt voter was witness enough** that the others' packets did not queue. Now most of the voters that run steadily must say so.
+- **A break looked like a queue,** both while nothing arrived and while the link made up for it. On a narrow link packets do arrive, and each is later than the last. So the late ones must now grow later by 20 ms, or stay late for a second.
+
+The logs cannot say which of the two it was. The simulator's narrow links are found as before, and we did not repeat the runs with `tc`.
+With a fifth of the width that it needs or less, a leader counts as silent first. It is then replaced with no alarm, as it was before this change.

@@ -69,3 +69,6 @@ The first design was not run there, and nor was a forecast, which also counts th
 
 We had guessed that the other course would be the cost. In a profile of the first design it took 31% of the processor time, and the real machine's workers spent 22% waiting for its one accepting goroutine, two fifths of whose time was our copying.
 Running ahead gains less than we hoped, about a tenth. We blamed those workers, which spin while they wait, and halved them by changing one constant. That saved a tenth of the processor time, but was slower. What is left is mostly the real course, and a few seconds to load, compile and write.
+
+Just before release 1.5.0, `BenchmarkReplay` ran on 16 pinned cores of a busy machine. It leaves out reading the archive and writing the files.
+A refund ran 280,000, 738,000 and 642,000 calls a second, and a forecast by service 557,000, 526,000 and 395,000. We did not find out whether other programs caused the two slow runs.

@@ -70,7 +70,28 @@ The price is that some usage which used to be charged is now refused: a marked e
 
 The gateways have received the same bytes at the same times in both. In the first, the right answer is the first one's 201, and no charge. In the second, it is a charge or a refusal.
 A refusal would block a message that was paid for whenever an answer is lost, and would make the advice of a 504 false. A charge would make each such loss pay twice.
-We give the first answer, which is wrong only for a function whose requests nothing tells apart. The same holds, with the roles changed, for a copy that has a new time and no mark: it is all that a new request would be.
+At first we gave the first answer, which is wrong only for a function whose requests nothing tells apart. The same holds, with the roles changed, for a copy that has a new time and no mark: it is all that a new request would be.
+
+### A check of that argument
+
+A model that did not write it checked the argument. **Its verdict: the pasts are alike, but the wrong answer does not follow.**
+
+The pasts are alike. TS 32.290's table 7.1 makes the charging identifier an element that an operator may leave out, and `retransmissionIndicator` and `messageReference` are optional in the client that free5GC generates from TS 32.291. We could not open the text of 32.290's clause on retries, so nothing here rests on it.
+Nor would a rule that every copy be marked help. The second message's first sending may be lost, and its marked copy is then all that a copy of the first would be.
+
+But the promise is that each use is charged once or refused, and that no success is given for usage that was not charged. A refusal of the repeat keeps that in both pasts, and success breaks it in one.
+The gateway already refused a paid event's copy that had a later time, so the argument ruled out an answer that the design allows elsewhere. And a refusal can say that a request like it has run, which ends the doubt of a 504.
+
+| For a repeat of a request with no identifier | Verdict |
+|---|---|
+| The first answer | A use can succeed unpaid |
+| The first answer only if it is marked, or has a time with a fraction | The same, more rarely. A time is no name, and the gateway cannot see a clock's tick |
+| Charge it | A copy pays twice |
+| Refuse the first too | Nobody is wronged, but a function that follows the standard is never served |
+| **Refuse the repeat** | Chosen. Such a request gets a random mark, so only its own gateway's resends find its receipt |
+
+The price falls on a function that names nothing and loses an answer: its subscriber has paid for a message that it may block. No gateway that serves the first request can avoid both harms. It charges the same in both pasts, and one more message is sent in the second.
+A `messageReference` now counts as a name, so that an SMS function with no charging identifier still gets its first answer. `TestTwoMessagesThatSayTheVerySameAreNotBothSentForOnePrice` holds the refusals, for events, creates and unnumbered reports.
 
 ## What a request costs the gateway
 

@@ -47,6 +47,14 @@ So a refused command cannot have changed anything, and no handler needs a machin
 | Protobuf for the settings | It changes every digest, and the old encoders would have to stay |
 | A package for the workers, apart from the blocks | A draft's fields are laid out by which core reads them. An interface between the two would be on the path of every call |
 
+## Overrides and archives
+
+**An override's nine loose fields are now three values,** `plan`, `campaign` and `vainEras`, and `founding.go` names the founder's three states with the function that enters each. A note on an era is a fact and an era.
+Its bits, which 1.4.0 must still read, are known only to the two functions that save and load it. We rejected one enumeration of all states: a founder may plan a second era while its first campaign is still open, so the states overlap.
+
+**Archives are still tracked in three places:** the state, each replica's file, and the voters' gossip. The plan was to log each archiver's position, and delete the other two. But level 5's state has no positions, and this release serves level 5 beside 1.4.0, which reads that file and that gossip.
+So logging positions now would make a fourth place. It can be done by the release that stops serving level 5.
+
 ## How we knew that nothing changed
 
 Before the first edit we built the tests of `machine`, `proof/levels` and `proof/replay` with a probe, by `go test -overlay`. For each machine, it hashed every encoded command, the chain after it, the wording of each refusal,

@@ -40,3 +40,25 @@ The second plans for 30 s, as if there were 4 million more records. That is 17 s
 Under the first rule, one voter on eight cores rewrote 12 million records in 9 s at 60,000 commands a second, with two more cores, and waits of 1 to 3 ms. So the usual pace of a full-size state, 1.1 million a second, should fit. Nothing ran at full size, or on one core.
 
 A sweep may now overtake a snapshot. The replica deals with that by itself: the snapshot speeds up with the memory that it holds.
+
+## A plan that was not kept
+
+The governor planned an overloaded sweep for four minutes, and our tests took that plan for what was done. But at most 32 steps may be unanswered, which is 128 ms of work, and in an overload each waits for about 300 ms. Time for which the leader stands still is lost too. Nothing made up for either.
+`TestASweepWhoseStepsAreHeldUpEndsInFiveMinutes` runs the real governor and sweeper against a queue. No call converts a record there, which is the worst case.
+
+| Records | Each step waits | The leader stands still | Before | Now |
+|--:|--:|--:|--:|--:|
+| 5 million | 300 ms | Never | 463 s | 249 s |
+| 30 million | 300 ms | Never | 462 s | 251 s |
+| 30 million | 300 ms | 30% | 546 s | 256 s |
+| 30 million | 600 ms | 10% | 783 s | 287 s |
+| 30 million | 20 ms | 50% | 455 s | 250 s |
+
+A sweep that is behind that schedule now plans as much again for each 10 s, up to four times. So its steps grow, and one that keeps the schedule is unchanged. After five minutes it gives way as before, since it was paused or its records are too costly.
+
+That rule at first made up for a pause, an outage or a restart too, whatever callers felt. We modelled 30 million records, on a voter that can convert 250,000 a second.
+After a pause of a minute, batches waited for up to 522 ms, and over 50 ms for 51 s, so that the sweep ended 9 s sooner. Time for which no sweep could run is now left out, and the longest wait is 32 ms again.
+Records that are too costly for the schedule still get larger steps, to no gain. In that model the longest wait then doubles, unless the limit on a step's fuel comes first.
+
+We did not allow more unanswered steps instead. With the limit on a step's fuel, their number is what bounds a call's wait behind costly conversions.
+So a limit remains, of about 65,000 records for each wait in the queue. Thirty million need waits under 0.6 s, and a hundred million under 0.2 s, unless calls convert the rest. None of this ran on real processes.

@@ -70,7 +70,20 @@ Those were seen on separate machines, when a site or a leader was lost or return
 
 We ran the whole of `failover.json` on one machine with 32 cores, three times each for release 1.3.0 and for 4e40f639. It offers 120,000 commands a second, and loses the leader or its site three times, twice in a rewrite.
 In those 18 losses and 18 returns no command waited longer than 664 ms. [The figures](the-cost-of-level-5.md#gaps) are with the costs. Five shorter runs on nine cores, at 20,000 a second, had none over 609 ms.
-So we have no case left to make a test of. That does not show that separate machines, whose hosts take cores away, always keep the promise.
+That does not show that separate machines, whose hosts take cores away, always keep the promise.
+
+**The simulator now repeats it for starved machines.** These are the median and the worst gap in ms, of 8 or 12 tellings, for the callers outside the leader's site. The loss lasts 1.5 s.
+
+| Every voter stands still | The leader freezes | Its site is lost | That site returns |
+|---|---|---|---|
+| Never | 67, 68 | 113, 115 | 52, 53 |
+| For half of the time, typically for 6 ms | 207, 251 | 237, 293 | 82, 124 |
+| For half of the time, for 10 to 80 ms | 762, 849 | **1,105, 2,512** | 210, **1,000** |
+
+In the worst telling all four voters missed the site within 0.3 s, and none campaigned. A voter whose ticks come over 40 ms apart waits up to 100 ticks longer, so that a starved cluster holds no needless elections. Missed ticks are not made up, so that comes to about 2 s.
+The site returned first, but its leader had just stepped down, and the wait began again. No takeover came, we think because it needs all four to consent at once.
+
+Bounding that wait by elapsed time should shorten the gap, at the risk of elections whenever all machines starve together. We have not measured that. `TestStarvedVotersReplaceALostSitesLeaderInUnderASecond` is expected to fail meanwhile.
 
 ## Unsteady tests
 

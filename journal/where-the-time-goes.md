@@ -143,3 +143,73 @@ In those stalls a few calls waited 11 s while every replica kept up, and so did 
 - **Above 300,000 a second,** the machine lane is 85 to 98% busy. A call runs [28,000 instructions](what-bounds-a-call.md), and no stage has over a sixth of them.
 - **Cores that sleep** can cost more than all of that. A replica could keep them awake by spinning, but it would then fill every core of any machine for good, and [that lost](beats-and-gaps.md) on one machine. So [the manual](../docs/sizing.md#on-virtual-machines) gives the setting.
 - A leader that wakes from a stall still sometimes stands against its successor, under the heavy load of the opening. That settled within 0.3 s each time.
+
+## At the release
+
+The questions for a third cluster of eleven machines: what is the number at full size, in three runs beside release 1.4.0 and a control on the same machines?
+And at 300,000 a second, do a lost site and a wiped voter now catch up in time, and has the duel of leaders gone? One machine cannot hold seven such voters.
+
+The method was as above, with the floor's stations, unguided builds, and the voters' machines as they came. The runs are in the order in which we made them. Every answer and every final account of every run was right, and no run at 60,000 a second had an election or a refusal.
+*Over* is the most by which a window of the headline exceeded its floor. *Typical* is that excess in the median window of the rewrite.
+
+### First, with a flaw in the drill
+
+The build was 1944ce24, and `rewrite-30m.json` was cut to 150 s.
+
+| Run | Worst window, ms | Its floor | Over | Typical | Slowest | Rewrite, s | All voters' cores |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1.5.0 | 56 | 35 | 22 | 9 | 148 | 62 | 17.3 |
+| 1.4.0, with 3.7 cores stolen from a load machine | 3,154 | 2,875 | | | 4,015 | 28 | 19.1 |
+| Control | 87 | 39 | 48 | 6 | 216 | | 14.2 |
+| 1.5.0 | 73 | 28 | 45 | 8 | 136 | 87 | 17.8 |
+| 1.4.0 | 71 | 28 | 44 | 19 | 138 | 28 | 19.3 |
+| Control | 93 | 63 | 30 | 6 | 184 | | 13.9 |
+| 1.5.0 | 72 | 28 | 44 | 8 | 154 | 62 | 18.6 |
+| 1.4.0 | 63 | 29 | 34 | 25 | 116 | 28 | 19.0 |
+| Control | 81 | 63 | 37 | 7 | 187 | | 14.1 |
+
+The second and the seventh failed the drill, since a voter raised its alarm for a slow disk for 3 s. In the seventh, that voter was writing a snapshot, and its syncs took up to 159 ms.
+
+**Every run but the spoilt one had a spike between 40 and 55 s, the controls too.** In the two worst such windows of 1.5.0, no stage of any replica was slow. So the wait was outside them, and the time gave it away: it was about two minutes after the load processes had started.
+Go forces a collection two minutes after the last one. The drill [keeps its collector away](one-machine.md#the-tail-was-the-drills-own) with ballast, since hundreds of real clients do not share one, but ballast does not stop that. It now switches the collector off until the heap is full.
+We did not trace a collection in the old runs. A small program showed the forced one at 120 s, and the mended load's trace shows none. **This corrects the measurement, for both releases, and is no gain of Rulebook's.**
+
+### Then, with the drill mended
+
+The build was a01c374a, whose replicas are those of the release. The workload was cut to 140 s.
+
+| Run | Load machines | Worst window, ms | Its floor | Over | Typical | Median floor | Slowest | Rewrite, s | Cores |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1.5.0 | Three, with 3.7 cores stolen from one | 241 | 208 | 37 | 8 | 94 | 3,742 | 48 | 17.0 |
+| 1.5.0 | Six, with 4.3 stolen from one | 98 | 88 | 13 | 9 | 60 | 196 | 41 | 17.5 |
+| **1.5.0** | Three, kept awake | **43** | 34 | **9** | 7 | 26 | 127 | 44 | 17.3 |
+| 1.4.0 | The same | 54 | 26 | 28 | 18 | 27 | 132 | 28 | 19.1 |
+| **1.5.0** | The same | **50** | 40 | **10** | 8 | 29 | 114 | 53 | 18.0 |
+| **1.5.0** | The same | **67** | 55 | **12** | 8 | 41 | 696 | 43 | 17.5 |
+
+The first two prove nothing about waits, since their floors were over 50 ms. After the first we replaced site C's load machine, which had spoilt three runs, and added three more. Those had busy hosts too, so after the second we dropped them, and kept the cores of the three load machines awake.
+We replaced no voter, and changed no setting of one. We cut short the runs of 1.4.0 that had just begun at those two changes. There was then time for only one run of 1.4.0, and for no control.
+
+The last run's slowest command came after the headline's windows, in one whose p99 was 263 ms over a floor of 157. So "every window within 15 ms of its floor" holds for the headline's windows in all three runs, and for the whole run in two.
+
+| The median run | Took | The limit |
+|---|--:|--:|
+| A typical call | 20 ms | 10.5 ms |
+| The slowest 1%, in the rewrite's worst window | 50 ms, of which the floor is 40 | 20.5 ms |
+| The rewrite, on half, six and all seven of the voters | 53, 53 and 53 s | 2 s |
+| A call's mean stages at site C in the rewrite: `admit` and `gather`, `order`, `queue` and `execute`, `attest` | 0.8, 23, 2 and 1.2 ms | 20 ms for `order` |
+| A voter's 8 cores in the rewrite: computing, kernel and tunnel, idle, stolen | 2.9, 1.7, 2.8 and 0.2 | |
+
+**A rewrite now adds about 2 ms to the usual excess over the floor, where 1.4.0's added 12 to 19.** It pays for that by taking 43 to 53 s, and up to 87 on busier hosts, where 1.4.0 takes 28. What stands in the way of 50 ms is now the floor of these machines.
+
+### At 300,000 a second
+
+Both runs were on cold keys, with 30 million accounts and a rewrite from 10 s. **Neither meets the target.**
+
+- **With 1,000 clients, on 1944ce24,** the floor's median was 578 ms, so the waits of up to 7 s prove nothing. The load machines' tunnels had dropped 1.7 million packets by then, and the voters' almost none. That may also explain the stalls of the second cluster.
+  Site A was cut off for 18 s, with a gap of 4.3 s, and caught up 26 s after its return. A wiped voter needed 149 s, of which the last 29 were after the load. The rewrite took 182 s, 10,950 commands met a refusal, and there were three elections. No false alarm came.
+- **With 150 clients, on a01c374a,** the calm window had 44 ms over a floor of 35. The rewrite's first 35 s had 57 to 123 ms, which is 20 to 38 over the floor. Then hosts took 1.7 and 2.9 cores from the two voters of site C, while b2 wrote a snapshot.
+  Those three voters' lanes were full, the rate fell as low as 237,000, and waits reached 5.5 s for half a minute, with 9,304 refusals. The other four were 56 to 69% busy.
+
+So a voter of 8 cores has too little to spare at this rate: one that writes a snapshot in a rewrite falls behind even on a quiet host. In the stall, `order` took 220 ms at the leader, so it was holding calls back while a bare majority had room.
+[The governor](governor.md) does that to keep a spare voter. The next idea is to give up the spare when keeping it costs seconds.

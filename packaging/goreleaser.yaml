@@ -35,9 +35,16 @@ archives:
     wrap_in_directory: true
     builds_info: {owner: root, group: root, mode: 0755}
     files:
-      - src: "{README.md,CHANGELOG.md,LICENSE*,deploy/alerts.yml,deploy/mirror-alerts.yml,deploy/*.service,docs/*}"
+      - src: "{*.md,LICENSE*,api/rulebook.proto,deploy/alerts.yml,deploy/mirror-alerts.yml,deploy/*.service,docs/*}"
         info: &file {owner: root, group: root, mode: 0644, mtime: "2000-01-01T00:00:00Z"}
+      # Every page, so that a link leads out of the package only if it leads to source code.
+      - src: "journal/**.md"
+        info: *file
+      - src: "internal/**.md"
+        info: *file
       - src: "examples/lanterna/**.{md,service,sql}"
+        info: *file
+      - src: "examples/{lanterna/moving-in/accounts.csv,lanterna/gy/testdata/tools/kamailio.txtar,python/call.py}"
         info: *file
       - src: dist/rules/*.wasm
         dst: examples/lanterna

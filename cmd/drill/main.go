@@ -224,6 +224,7 @@ type checkCommand struct {
 	clusterFlags
 	Listen   string        `required:"" placeholder:"HOST:PORT" help:"Take the load processes' histories here. They are not encrypted, so keep to a private network."`
 	Floor    string        `placeholder:"HOST:PORT" help:"Measure the floor: wait here for a 'drill floor' beside each voter and each load process."`
+	Stations uint          `placeholder:"N" help:"With --floor, wait for a station beside only so many of the load processes, such as one at each site."`
 	Modules  string        `placeholder:"DIR" help:"Take v2.wasm, v3-bad.wasm and so on from this folder, and do not build them."`
 	Faults   string        `placeholder:"FILE" help:"Follow this file, to which you add a line such as 'isolate A' before you inject a fault, and 'undo isolate A' after you end it."`
 	Restored string        `placeholder:"DIR" help:"You will destroy the cluster during the load, and restore it. Wait for DIR/restored.json and DIR/operator, and check that cluster's accounts."`
@@ -244,6 +245,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	}
 	checker := drill.Checker{Options: c.options(file), Operator: config, Listener: listener, Shares: c.Shares, Drift: c.Drift, Modules: c.Modules, Faults: c.Faults, Restored: c.Restored}
 	if c.Floor != "" {
+		checker.FloorCallers = int(c.Stations)
 		if checker.Floor, err = net.Listen("tcp", c.Floor); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ type importing struct {
 	Import  string   `placeholder:"FILE" help:"Start with the entries of an export, or of JSON lines or CSV. A name that ends in .gz or .zst is decompressed."`
 	Expect  []string `sep:"none" placeholder:"TOTAL=N" help:"Make no cluster unless the imported entries have just this total. Give one for each."`
 	Layout  []string `placeholder:"[TABLE=]N" help:"The layout of a table's rows in the file, or of its records, if its lines do not say. Exports of release 1.4.0 and before do not."`
-	Discard []string `placeholder:"TABLE@N" help:"Leave out these old rows, which a migration had kept. A new cluster cannot hold them."`
+	Discard []string `placeholder:"TABLE@N" help:"Leave out these old rows, which a migration had kept."`
 	Rejects string   `placeholder:"FILE" help:"Write each bad row here, with its line and reason, and import the rest. Otherwise a bad row leaves no cluster."`
 
 	expected map[string]*big.Int

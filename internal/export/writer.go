@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/big"
 	"path/filepath"
-	"strconv"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -18,7 +17,6 @@ import (
 	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/schema"
 )
 
 // Compression is the suffix of a file's name. Any but these two means none.
@@ -136,7 +134,7 @@ func (w *writer) line(ctx context.Context, r table.Record) error {
 	if settled.Fuel > 0 { // The cluster has yet to store those steps, and a repair could change them.
 		w.text = append(w.text, `,"provisional":true`...)
 	}
-	w.text = append(AppendLayouts(w.text, w.catalog, settled.Entry), "}\n"...)
+	w.text = append(w.printer.AppendLayouts(w.text, settled.Entry), "}\n"...)
 	return w.count(r, settled.Entry)
 }
 
@@ -201,16 +199,4 @@ func (w *writer) addTo(s *Summary) {
 	for i, name := range w.catalog.Active().Description.Totals {
 		s.Totals[name].Add(s.Totals[name], &w.totals[i])
 	}
-}
-
-// AppendLayouts adds "layouts" to a line, with that of each row of an entry in the active ones. An old row has its own in its name.
-// The fields alone do not tell, since a new layout may change nothing but a unit.
-func AppendLayouts(dst []byte, c *lifecycle.Catalog, e *entry.Entry) []byte {
-	dst = append(dst, `,"layouts":{`...)
-	for _, row := range e.Rows {
-		if t := &c.Tables[row.Table]; !t.Kept {
-			dst = append(strconv.AppendUint(append(schema.AppendString(dst, t.Name), ':'), uint64(t.Layout), 10), ',')
-		}
-	}
-	return append(bytes.TrimSuffix(dst, []byte(",")), '}')
 }

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/rulebook/api/feed"
-	"example.com/rulebook/internal/export"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/lifecycle"
@@ -178,7 +177,7 @@ func (c *checker) checkRoll(r *roll) error {
 			if err != nil {
 				return err
 			}
-			r.faults = append(r.faults, fault{key, line, flaw, string(export.AppendLayouts(text, c.Catalog, &c.entry)) + "}"})
+			r.faults = append(r.faults, fault{key, line, flaw, string(c.printer.AppendLayouts(text, &c.entry)) + "}"})
 		}
 	}
 	return nil

@@ -59,7 +59,8 @@ type Options struct {
 type importer struct {
 	Options
 	machine *machine.Machine
-	catalog *lifecycle.Catalog
+	catalog *lifecycle.Catalog // the machine's
+	old     heirlooms
 	summary Summary
 	stored  []*roll
 }
@@ -84,7 +85,7 @@ const (
 
 // Read imports a file into a machine that has applied no command. After an error, the machine is of no use.
 func Read(ctx context.Context, m *machine.Machine, file io.Reader, o Options) (*Summary, error) {
-	im := &importer{Options: o, machine: m, catalog: m.Catalog()}
+	im := &importer{Options: o, machine: m, catalog: m.Catalog(), old: heirlooms{catalog: m.Catalog(), tables: map[string]heirloom{}}}
 	if err := checkGiven(im.catalog, o.Layouts); err != nil {
 		return nil, err
 	}
@@ -125,7 +126,7 @@ func (im *importer) load(ctx context.Context, from source) error {
 	parsers := make([]*parser, size.Cores())
 	_, mayBeExport := from.(*jsonLines)
 	for i := range parsers {
-		p, asJSON := newParser(im.catalog, &im.Options, mayBeExport), from.translator()
+		p, asJSON := newParser(&im.old, &im.Options, mayBeExport), from.translator()
 		parsers[i] = p
 		group.Go(func() error {
 			for next := range unparsed {
@@ -172,6 +173,8 @@ func unlessEOF(err error) error {
 }
 
 func (im *importer) store(rows []row) error {
+	im.catalog = im.old.latest()
+	im.machine.Inherit(im.catalog)
 	stored := newRoll(rows)
 	for i := range rows {
 		r := &rows[i]

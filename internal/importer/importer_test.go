@@ -21,7 +21,6 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/settings"
 	_ "example.com/rulebook/internal/proof/cache"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -130,28 +129,49 @@ func TestWhatIsLeftOutIsCounted(t *testing.T) {
 }
 
 // withOldRows is an export of finer's layout 2, after a migration that kept the rows of layout 1.
-const withOldRows = `{"key":"a","record":{"balance":1000},"layouts":{"record":2}}
-{"key":"b","record":{"balance":5000},"tables":{"record@1":{"balance":5}},"layouts":{"record":2}}
+const (
+	oldType     = `,"record@1":"{balance int64}"`
+	withOldRows = `{"key":"a","record":{"balance":1000},"layouts":{"record":2}}
+{"key":"b","record":{"balance":5000},"tables":{"record@1":{"balance":5}},"layouts":{"record":2` + oldType + `}}
 `
+)
 
 func TestOldRowsAreLeftOutOnlyOnTheOperatorsWord(t *testing.T) {
-	for _, discard := range [][]string{nil, {"record@2"}} {
-		if r := finerClub().take(t, strings.NewReader(withOldRows), settings.Limits{}, Options{Discard: discard}); !errors.Is(r.err, ErrOldRows) {
-			t.Errorf("with %q discarded, it got %v and %+v", discard, r.err, r.Summary)
+	for name, text := range map[string]string{
+		"no type":            strings.Replace(withOldRows, oldType, "", 1),
+		"a line without one": withOldRows + strings.NewReplacer(`"a"`, `"c"`, `"b"`, `"d"`, oldType, "").Replace(withOldRows),
+		"two types":          withOldRows + strings.NewReplacer(`"a"`, `"c"`, `"b"`, `"d"`, "int64", "int32").Replace(withOldRows),
+		"a malformed type":   strings.Replace(withOldRows, "int64", "int", 1),
+	} {
+		for _, discard := range [][]string{nil, {"record@2"}} {
+			if r := finerClub().take(t, strings.NewReader(text), settings.Limits{}, Options{Discard: discard}); !errors.Is(r.err, ErrOldRows) {
+				t.Errorf("with %s and %q discarded, it got %v and %+v", name, discard, r.err, r.Summary)
+			}
 		}
+		r := finerClub().take(t, strings.NewReader(text), settings.Limits{}, Options{Discard: []string{"record@1"}})
+		if r.err != nil || r.rejects != nil || r.OldRows["record@1"] != r.Entries/2 || strings.Contains(r.exported(t), "@") {
+			t.Errorf("with %s and those rows discarded, it got %v, %q and %+v", name, r.err, r.rejects, r.Summary)
+		}
+	}
+	if r := finerClub().take(t, strings.NewReader(strings.ReplaceAll(withOldRows, "@1", "@2")), settings.Limits{}, Options{}); !errors.Is(r.err, ErrOldRows) {
+		t.Errorf("old rows of the present layout got %v", r.err)
 	}
 }
 
 func TestAnExportWithOldRowsComesBackTheSame(t *testing.T) {
-	if known.Bug(t, "cannot hold the old rows") {
-		return
+	var many strings.Builder // so that many parsers meet them, after some rows are in
+	for i := range 8 * chunkRows {
+		line := strings.SplitAfter(withOldRows, "\n")[min(i/(2*chunkRows), 1)]
+		fmt.Fprintf(&many, `{"key":"%04d%s`, i, strings.TrimPrefix(line, `{"key":"`))
 	}
-	r := finerClub().take(t, strings.NewReader(withOldRows), settings.Limits{}, Options{})
-	if r.err != nil {
-		t.Fatal(r.err)
-	}
-	if got := r.exported(t); got != withOldRows {
-		t.Errorf("it came back as\n%s", got)
+	for _, text := range []string{withOldRows, many.String()} {
+		r := finerClub().take(t, strings.NewReader(text), settings.Limits{}, Options{})
+		if r.err != nil {
+			t.Fatal(r.err)
+		}
+		if got := r.exported(t); got != text {
+			t.Errorf("it came back as\n%.1000s", got)
+		}
 	}
 }
 

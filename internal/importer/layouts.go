@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"example.com/rulebook/internal/machine/lifecycle"
 )
@@ -35,6 +36,9 @@ func checkGiven(c *lifecycle.Catalog, layouts map[string]uint32) error {
 
 // checkNamed takes a member of a line's "layouts".
 func (p *parser) checkNamed(name string, value []byte) error {
+	if strings.Contains(name, "@") {
+		return p.nameOld(name, value)
+	}
 	id := p.FindTable(name)
 	if id < 0 {
 		return fmt.Errorf("the rules have no table %.60q", name)
@@ -58,17 +62,5 @@ func (p *parser) checkUnnamed(flat bool) error {
 				ErrLayout, t.Name, t.Layout)
 		}
 	}
-	return nil
-}
-
-// ErrOldRows says that the file has rows which a migration kept. Only the version that wrote them can describe them, so a new cluster cannot hold them.
-var ErrOldRows = errors.New("a new cluster cannot hold the old rows that a migration kept")
-
-// discard passes over an old row, if the operator has said so. They are the only way back from a wrong conversion.
-func (p *parser) discard(name string) error {
-	if !slices.Contains(p.options.Discard, name) {
-		return fmt.Errorf("%w, and this line has one of %s. If you trust that conversion, pass --discard %[2]s. To keep them, restore a backup instead", ErrOldRows, name)
-	}
-	p.oldRows[name]++
 	return nil
 }

@@ -25,7 +25,9 @@ type parser struct {
 	missing     map[*schema.Field]uint64
 	oldRows     map[string]uint64
 	options     *Options
-	mayBeExport bool // the file is JSON lines
+	heirlooms   *heirlooms
+	known       map[string]heirloom // of those
+	mayBeExport bool                // the file is JSON lines
 
 	// These are of the latest line.
 	entry                 entry.Entry
@@ -34,12 +36,21 @@ type parser struct {
 	json, values, encoded []byte
 }
 
-func newParser(c *lifecycle.Catalog, o *Options, mayBeExport bool) *parser {
-	p := &parser{Catalog: c, options: o, mayBeExport: mayBeExport, lacking: map[*schema.Field]uint64{}, missing: map[*schema.Field]uint64{}, oldRows: map[string]uint64{}}
-	for _, t := range c.Tables {
+func newParser(h *heirlooms, o *Options, mayBeExport bool) *parser {
+	p := &parser{
+		options: o, heirlooms: h, known: map[string]heirloom{}, mayBeExport: mayBeExport,
+		lacking: map[*schema.Field]uint64{}, missing: map[*schema.Field]uint64{}, oldRows: map[string]uint64{},
+	}
+	p.use(h.latest())
+	return p
+}
+
+// use takes a catalog that may have more tables than the last.
+func (p *parser) use(c *lifecycle.Catalog) {
+	p.Catalog = c
+	for _, t := range c.Tables[len(p.readers):] {
 		p.readers = append(p.readers, schema.NewRecord(t.Row))
 	}
-	return p
 }
 
 func (p *parser) parseAll(rows []row, asJSON translator) {
@@ -185,10 +196,12 @@ func eachOf(what string, object []byte, add func(name string, value []byte) erro
 
 func (p *parser) addRow(name string, value []byte) (err error) {
 	id := p.FindTable(name)
-	switch of, layout, kept := strings.Cut(name, "@"); {
+	switch old, known := p.known[name]; {
 	case isAbsent(value):
 		return nil
-	case kept && p.FindTable(of) >= 0 && len(layout) < 10 && strings.Trim(layout, "0123456789") == "":
+	case known && slices.Contains(p.named, old.id):
+		id = int(old.id)
+	case id < 0 && p.isOld(name):
 		return p.discard(name)
 	case id < 0:
 		return fmt.Errorf("the rules have no table %.60q", name)
@@ -252,7 +265,7 @@ func (p *parser) checkOwners() error {
 		return nil
 	}
 	for _, row := range p.entry.Rows {
-		if err := need(p.Tables[row.Table].Name, p.Tables[row.Table].Owner); err != nil {
+		if err := need(p.Tables[row.Table].Name, p.Tables[row.Table].Owner); err != nil && !p.Tables[row.Table].Kept {
 			return err
 		}
 	}
@@ -272,7 +285,7 @@ func (p *parser) addTo(s *Summary) {
 		s.OldRows[name] += n
 	}
 	for _, t := range p.Tables {
-		p.addMissing(s, t.Name, t.Row)
+		p.addMissing(s, t.String(), t.Row)
 	}
 }
 

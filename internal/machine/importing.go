@@ -39,6 +39,9 @@ func (m *Machine) Import(r table.Record) error {
 	return nil
 }
 
+// Inherit gives the machine its own catalog with tables of old rows added, by [lifecycle.Catalog.WithInherited].
+func (m *Machine) Inherit(c *lifecycle.Catalog) { m.catalog = c }
+
 // Unimport takes one back.
 func (m *Machine) Unimport(key []byte) { m.table.Delete(key) }
 

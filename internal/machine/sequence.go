@@ -87,6 +87,11 @@ func (w *worker) claim(d *draft, s standpoint, q *kept.Sequence) bool {
 	return true
 }
 
+// Contested reports whether a name that is unrelated to a caller has claimed a hash. It is for inspection, between commands.
+func (m *Machine) Contested(caller string, hash uint64) bool {
+	return m.receipts.Contested(ownerOf(m.catalog.StemOf([]byte(caller)), m.seed), hash)
+}
+
 func (w *worker) refuseToBegin(d *draft) {
 	w.refuseReceipt(d, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", w.catalog.ReceiptQuota(d.class))
 }

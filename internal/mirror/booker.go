@@ -17,6 +17,7 @@ type booker struct {
 	*service
 	session  *pgx.Conn
 	lanes    []*pgx.Conn
+	idle     chan<- struct{} // it sends there while no batch waits
 	at       position
 	versions int    // that it has given views
 	lostTo   uint64 // the highest index in history_lost
@@ -25,28 +26,17 @@ type booker struct {
 // A lane takes at least so many chunks' rows, or all.
 const leastChunks = 2
 
-// Every movement passes through fresh. One that is undone has the opposite amount, and counts -1.
-const bookerSQL = `SET work_mem = '64MB'; SET temp_buffers = '64MB';
-	CREATE TEMPORARY TABLE fresh (LIKE movements, counts integer NOT NULL DEFAULT 1) ON COMMIT DELETE ROWS`
-
 const (
 	eventColumns    = `time, index, part, version, key, cause`
 	historyColumns  = eventColumns + `, caller, outcome, reason, args, reply, moved, after`
 	movementColumns = eventColumns + `, total, moved, after, args`
 )
 
-const bookSQL = `
-	INSERT INTO movements (` + movementColumns + `) SELECT ` + movementColumns + ` FROM fresh WHERE counts > 0;
-	WITH sums AS (SELECT date_trunc('minute', time) AS minute, total, cause, sum(moved) AS moved, sum(counts) AS movements FROM fresh GROUP BY 1, 2, 3),
-	flowed AS (INSERT INTO flows SELECT * FROM sums ON CONFLICT (minute, total, cause)
-		DO UPDATE SET moved = flows.moved + excluded.moved, movements = flows.movements + excluded.movements)
-	INSERT INTO totals SELECT total, sum(moved) FROM sums GROUP BY 1 ON CONFLICT (total) DO UPDATE SET amount = totals.amount + excluded.amount`
-
 var errOvertaken = errors.New("someone else has moved the mirror's position")
 
 // run writes whatever batches wait in one transaction, and then passes their filings on.
 func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- *filing) error {
-	if _, err := b.session.Exec(ctx, bookerSQL); err != nil {
+	if _, err := b.session.Exec(ctx, `SET work_mem = '64MB'; SET temp_buffers = '64MB'`); err != nil {
 		return err
 	}
 	// Stale statistics must not have it read the whole history.
@@ -56,7 +46,7 @@ func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- 
 	if err := b.findLost(ctx, b.session); err != nil {
 		return err
 	}
-	for first := range batches {
+	for first := b.next(batches); first != nil; first = b.next(batches) {
 		group := []*batch{first}
 		for len(batches) > 0 && len(group) < waitingBatches && group[len(group)-1].census == nil {
 			group = append(group, <-batches)
@@ -73,6 +63,18 @@ func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- 
 		}
 	}
 	return nil
+}
+
+// next returns nil after the last batch.
+func (b *booker) next(batches <-chan *batch) *batch {
+	for len(batches) == 0 {
+		select {
+		case next := <-batches:
+			return next
+		case b.idle <- struct{}{}:
+		}
+	}
+	return <-batches
 }
 
 func (b *booker) commit(ctx context.Context, group []*batch) error {
@@ -121,11 +123,11 @@ func (b *booker) commit(ctx context.Context, group []*batch) error {
 func (b *booker) move(ctx context.Context, tx pgx.Tx, last *batch) error {
 	from, to := b.at, last.to
 	moved, err := tx.Exec(ctx, `UPDATE mirror SET origin = $1, cluster = $2, history = $3, era = $4, index = $5, time = $6, hash = $7, version = $8, complete_before = $9,
-		landmarks = $13, recounted = $14,
+		landmarks = $13, recounted = $14, level = $15, raised = $16,
 		history_from = least(history_from, $6), movements_from = least(movements_from, $6)
 		WHERE origin IS NULL AND $10 = '' OR history = $10 AND index = $11 AND hash = $12`,
 		to.origin, to.cluster, to.history, to.era, to.index, to.time, to.hash[:], last.catalog.Active().Number, last.completeBefore, from.history, from.index, from.hash[:],
-		to.landmarks, to.recounted)
+		to.landmarks, to.recounted, to.level, to.raised)
 	if err == nil && moved.RowsAffected() != 1 {
 		return errOvertaken
 	}
@@ -139,6 +141,7 @@ func (b *booker) move(ctx context.Context, tx pgx.Tx, last *batch) error {
 type gathered struct {
 	history, lateHistory, movements [][]byte
 	hours                           []time.Time
+	flows                           flows
 }
 
 // gather waits for them.
@@ -158,6 +161,7 @@ func gather(group []*batch) (all gathered, err error) {
 			}
 			if len(r.movements) > 0 {
 				all.movements = append(all.movements, r.movements)
+				all.flows.merge(r.flows)
 			}
 		}
 		if batch.census != nil {
@@ -179,8 +183,8 @@ func (b *booker) writeRows(ctx context.Context, tx pgx.Tx, rows gathered) error 
 			err = copyIn(ctx, tx.Conn(), "history ("+historyColumns+")", rows.lateHistory...)
 		}
 		if len(movements) > 0 && err == nil {
-			if err = copyIn(ctx, tx.Conn(), "fresh ("+movementColumns+")", movements...); err == nil {
-				_, err = tx.Exec(ctx, bookSQL)
+			if err = copyIn(ctx, tx.Conn(), "movements ("+movementColumns+")", movements...); err == nil {
+				err = rows.flows.book(ctx, tx)
 			}
 		}
 		return err

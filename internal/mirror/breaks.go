@@ -37,7 +37,9 @@ func (b Break) String() string {
 }
 
 const (
-	censusSQL = `TRUNCATE fresh; CREATE TEMPORARY TABLE census (key text COLLATE "C", total text, amount numeric) ON COMMIT DROP`
+	// A census's movements pass through fresh. One that is undone has the opposite amount, and counts -1.
+	censusSQL = `CREATE TEMPORARY TABLE fresh (LIKE movements, counts integer NOT NULL DEFAULT 1) ON COMMIT DROP;
+		CREATE TEMPORARY TABLE census (key text COLLATE "C", total text, amount numeric) ON COMMIT DROP`
 	nextBreak = `(SELECT coalesce(max(number), 0) + 1 FROM breaks)`
 
 	setAsideSQL = `WITH undone AS (DELETE FROM movements WHERE index > $1 RETURNING *),
@@ -53,7 +55,9 @@ const (
 			UNION ALL SELECT key, total, 0, moved FROM movements
 		) AS amounts GROUP BY key, total HAVING sum(now - was) <> 0 ORDER BY key`
 
-	settleSQL = bookSQL + `;
+	settleSQL = `INSERT INTO movements (` + movementColumns + `) SELECT ` + movementColumns + ` FROM fresh WHERE counts > 0;
+		WITH sums AS (SELECT date_trunc('minute', time) AS minute, total, cause, sum(moved) AS moved, sum(counts) AS movements FROM fresh GROUP BY 1, 2, 3),
+		` + addSumsSQL + `;
 		DELETE FROM flows WHERE movements = 0;
 		INSERT INTO history (` + eventColumns + `, outcome, moved, after)
 			SELECT ` + eventColumns + `, 'ok', json_object_agg(total, moved), json_object_agg(total, after)

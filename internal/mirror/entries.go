@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,9 @@ const (
 	// A connection takes at least so many entries at a time, and about so many bytes of text.
 	leastShare, shareBytes = 2048, 8 << 20
 )
+
+// Entries take most of PostgreSQL's log, whose disk all its sessions wait for. So a filing waits until the history has caught up, but only so long.
+const mostYield = 5 * time.Second
 
 // A filing is the latest values of some entries, each once. One with no value is deleted.
 type filing struct {
@@ -69,7 +73,7 @@ func (f *follower) nextFiling() *filing {
 }
 
 // file writes the filings one after another, so that no value overtakes a later one. All the sessions share each.
-func (s *service) file(ctx context.Context, sessions []*pgx.Conn, filings <-chan *filing, slots <-chan struct{}, readyAt uint64) error {
+func (s *service) file(ctx context.Context, sessions []*pgx.Conn, filings <-chan *filing, slots, idle <-chan struct{}, readyAt uint64) error {
 	filers := make([]*filer, len(sessions))
 	for i, session := range sessions {
 		filers[i] = &filer{session: session, reader: newReader(&s.programs)}
@@ -81,6 +85,10 @@ func (s *service) file(ctx context.Context, sessions []*pgx.Conn, filings <-chan
 		}
 	}
 	for next := range filings {
+		select {
+		case <-idle:
+		case <-time.After(mostYield):
+		}
 		var group errgroup.Group
 		share := max(leastShare, (len(next.entries)+len(filers)-1)/len(filers))
 		for i, entries := range slices.Collect(slices.Chunk(next.entries, share)) {

@@ -202,7 +202,7 @@ func (f *follower) send(b *batch) error {
 func (f *follower) cutBatch() (b *batch, err error) {
 	m := f.state.Machine()
 	b = &batch{catalog: m.Catalog(), rows: f.rows}
-	to := position{origin: f.origin(), line: lineOf(f.head), index: m.Index(), time: timeOf(m.Time()), hash: m.Chain(), landmarks: landmarksOf(m), recounted: b.catalog.Active().Number}
+	to := position{origin: f.origin(), line: lineOf(f.head), index: m.Index(), time: timeOf(m.Time()), hash: m.Chain(), landmarks: landmarksOf(m), vintage: vintageOf(m), recounted: b.catalog.Active().Number}
 	unbooked := f.firstUnbooked()
 	if unbooked != nil {
 		to.recounted = unbooked.Number - 1

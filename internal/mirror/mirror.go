@@ -12,7 +12,7 @@
 //  4. After any trouble it begins afresh from the position in the database, and checks that position's hash against its replay (start.go).
 //  5. An entry's shares are a pure function of the entry and the catalog, and every change of either is booked. So a key's
 //     movements add up to its shares. Where the log does not lead on, a census books whatever differs (census.go).
-//  6. Entries are written apart, so that a rewrite of them all holds up no history. They are never ahead of the position, and
+//  6. Entries are written apart, and give way to the history, so that a rewrite of them all does not hold it up. They are never ahead of the position, and
 //     writing one twice does no harm. Their own position says from where a replay must find the keys that have changed (changed.go).
 //
 // journal/mirror.md has the designs that were rejected.
@@ -131,16 +131,18 @@ func (s *service) follow(ctx context.Context, a *archive.Archive, db *database) 
 	s.Log.Info("following the archive", "database", s.Database.String(), "mirrored", from.index, "snapshot", start.state.Index())
 
 	batches, filings, slots := make(chan *batch, waitingBatches), make(chan *filing, waitingFilings), make(chan struct{}, waitingFilings)
+	idle := make(chan struct{})
 	writers, writing := errgroup.WithContext(ctx)
 	tidying, stopTidying := context.WithCancel(writing)
 	writers.Go(func() error { return s.tidy(tidying, sessions[1]) })
 	writers.Go(func() error {
 		defer close(filings)
-		return (&booker{service: s, session: sessions[0], lanes: lanes, at: from}).run(writing, batches, filings)
+		defer close(idle)
+		return (&booker{service: s, session: sessions[0], lanes: lanes, idle: idle, at: from}).run(writing, batches, filings)
 	})
 	writers.Go(func() error {
 		defer stopTidying()
-		return s.file(writing, filers, filings, slots, start.head.Index)
+		return s.file(writing, filers, filings, slots, idle, start.head.Index)
 	})
 	f := newFollower(s, start, batches, slots)
 	stopped := f.run(writing)

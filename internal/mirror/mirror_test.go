@@ -126,6 +126,25 @@ func TestWhereHistoriesPart(t *testing.T) {
 	}
 }
 
+func TestLandmarksAreTrustedOnlyWhereNoneCanBeMissing(t *testing.T) {
+	for name, c := range map[string]struct {
+		ours, theirs       vintage
+		overridden, copied bool
+	}{
+		"begun at level 6":      {vintage{6, 0}, vintage{6, 0}, true, true},
+		"after one raise":       {vintage{6, 10}, vintage{6, 10}, true, true},
+		"raised apart":          {vintage{6, 10}, vintage{6, 20}, true, false},
+		"raised since":          {vintage{5, 0}, vintage{6, 20}, true, false},
+		"from before the raise": {vintage{6, 10}, vintage{5, 0}, true, false},
+		"at level 5":            {vintage{5, 0}, vintage{5, 0}, true, false},
+		"from level 4":          {vintage{4, 0}, vintage{5, 0}, false, false},
+	} {
+		if c.ours.hasAllLandmarksTo(c.theirs, true) != c.overridden || c.ours.hasAllLandmarksTo(c.theirs, false) != c.copied {
+			t.Errorf("%s: they are misjudged", name)
+		}
+	}
+}
+
 func TestNoErrorShowsAPassword(t *testing.T) {
 	for _, text := range []string{
 		"host=h password=secret", "postgres://u:secret@h:port/d", "postgres://u:1/secret@h/d", "postgres://u:1?secret@h/d", "postgres://u:1#secret@h/d",

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 )
 
 // A new archive may begin long after its history parted from the mirror's. Its first state still tells where that was,
@@ -26,6 +27,30 @@ func landmarksOf(m *machine.Machine) string {
 	}
 	text, _ := json.Marshal(list) // It has only numbers.
 	return string(text)
+}
+
+// A vintage is what a state says of the releases that may have handled it.
+type vintage struct {
+	level  int
+	raised int64 // the logged time of the raise to level 6, or 0 if there has been none
+}
+
+func vintageOf(m *machine.Machine) vintage {
+	v := vintage{level: m.Catalog().Level}
+	if raise := m.Catalog().SignedFrom(); raise != nil {
+		v.raised = raise.Time
+	}
+	return v
+}
+
+// hasAllLandmarksTo reports whether every override and restore between two states of one ledger is sure to have left its landmark.
+// An override leaves one from level 5. A restore by release 1.4.0 leaves none, and no later restore can tell that.
+// That release cannot read level 6, so two states that come from one raise have no such restore between them.
+func (v vintage) hasAllLandmarksTo(other vintage, sameCluster bool) bool {
+	if sameCluster {
+		return release.Outlets.At(min(v.level, other.level))
+	}
+	return release.SignedArchives.At(min(v.level, other.level)) && v.raised == other.raised
 }
 
 const neverParted = math.MaxInt64

@@ -38,6 +38,7 @@ type heard struct {
 // rows is text for COPY.
 type rows struct {
 	history, movements []byte
+	flows              flows       // of the movements
 	hours              []time.Time // that the history falls in
 	late               bool        // they may be of an index that the position has passed
 	err                error
@@ -157,6 +158,7 @@ func (s *scribe) write(e event, caller []byte, outcome machine.Outcome, reason, 
 	for _, m := range s.moves {
 		b := append(m.appendAmount(appendName(append(s.out.movements, s.head...), m.total)), '\t')
 		s.out.movements = endRow(appendJSON(appendNumber(b, m.after), args))
+		s.out.flows.add(e, m)
 	}
 }
 
@@ -214,6 +216,7 @@ func (s *scribe) transcribe(c *chunk, scratch *rows) {
 	}
 	out := c.out
 	out.history, out.movements, out.hours, out.err = bytes.Clone(scratch.history), bytes.Clone(scratch.movements), scratch.hours, scratch.err
+	out.flows = scratch.flows
 	close(out.done)
 	*c = chunk{commands: c.commands[:0], images: c.images[:0], bytes: c.bytes[:0]}
 }

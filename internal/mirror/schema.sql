@@ -11,6 +11,8 @@ CREATE TABLE mirror (
     time            timestamptz,
     hash            bytea,       -- of every result up to that index
     landmarks       text,        -- where its history was overridden or restored
+    level           integer,     -- its format level
+    raised          bigint,      -- when that became 6, in Unix nanoseconds, or 0
     version         integer,
     recounted       integer,     -- the last version that is known to count no entry in another way, or whose differences are booked
     complete_before timestamptz, -- no timer, job or recount that is dated earlier has yet to run

@@ -14,7 +14,6 @@ import (
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/release"
 )
 
 // This file decides from which snapshot an attempt replays, and whether the log leads on from the database's position.
@@ -27,6 +26,7 @@ type position struct {
 	time      time.Time
 	hash      [16]byte
 	landmarks string // see parting.go
+	vintage
 	recounted uint32 // the last version whose recount is booked
 	entries   mark   // how far those have got
 }
@@ -43,8 +43,8 @@ func (l line) is(other line) bool { return l.cluster == other.cluster && l.histo
 
 func readPosition(ctx context.Context, q querier) (p position, err error) {
 	var hash []byte
-	err = q.QueryRow(ctx, `SELECT origin, cluster, history, era, m.index, m.time, hash, landmarks, recounted, coalesce(e.index, -1) FROM mirror m, mirror_entries e WHERE origin IS NOT NULL`).
-		Scan(&p.origin, &p.cluster, &p.history, &p.era, &p.index, &p.time, &hash, &p.landmarks, &p.recounted, &p.entries.index)
+	err = q.QueryRow(ctx, `SELECT origin, cluster, history, era, m.index, m.time, hash, landmarks, level, raised, recounted, coalesce(e.index, -1) FROM mirror m, mirror_entries e WHERE origin IS NOT NULL`).
+		Scan(&p.origin, &p.cluster, &p.history, &p.era, &p.index, &p.time, &hash, &p.landmarks, &p.level, &p.raised, &p.recounted, &p.entries.index)
 	if copy(p.hash[:], hash); errors.Is(err, pgx.ErrNoRows) {
 		return position{entries: unloaded}, nil
 	}
@@ -170,8 +170,8 @@ func (b *start) findParting(word *uint64) (err error) {
 	b.kept, err = parting(b.from.landmarks, landmarksOf(b.state.Machine()))
 	if !b.showsParting() {
 		if word == nil {
-			return refuse("the archive begins at index %d of another history than the mirror's, and does not say where they part, as after a restore by release 1.4.0 or before. "+
-				"Nothing was changed. Pass --kept-through with the last index that the restore or the override kept", b.state.Index())
+			return refuse("the archive begins at index %d of another history than the mirror's, and does not say where they part, since release 1.4.0 or an earlier one may have restored it unrecorded. "+
+				"Nothing was changed. Pass --kept-through with the last index that the restore or the override kept, or the lowest if there were several", b.state.Index())
 		}
 		b.kept = min(b.kept, *word)
 	}
@@ -181,12 +181,10 @@ func (b *start) findParting(word *uint64) (err error) {
 	return err
 }
 
-// showsParting reports whether the state is sure to have the landmark of the archive's history, or to come no later than that.
+// showsParting reports whether the state is sure to have the landmark at which it left the mirror's history.
 func (b *start) showsParting() bool {
-	if b.head.Cluster == b.from.cluster {
-		return release.Outlets.At(b.state.Catalog().Level) // An earlier level's snapshots have no landmarks.
-	}
-	return b.state.Position().Index == 1 || b.state.Machine().NotesRestore(b.head.Cluster)
+	m, sameCluster := b.state.Machine(), b.head.Cluster == b.from.cluster
+	return b.from.hasAllLandmarksTo(vintageOf(m), sameCluster) && (sameCluster || m.NotesRestore(b.head.Cluster))
 }
 
 func (b *start) origin() string {

@@ -20,6 +20,12 @@ func (n *Node) Begun(ctx context.Context, caller string, sequences []command.ID)
 	return stored.Begun, err
 }
 
+// Contested is like Peek, and reports whether a name that is unrelated to a caller has claimed a hash.
+func (n *Node) Contested(ctx context.Context, caller string, hash uint64) (bool, error) {
+	stored, err := n.peek(ctx, &apply.Peek{By: caller, Claim: hash})
+	return stored.Found, err
+}
+
 func (n *Node) peek(ctx context.Context, peek *apply.Peek) (apply.Stored, error) {
 	shown, refused := make(chan apply.Stored, 1), make(chan error, 1)
 	peek.Show = func(s apply.Stored) { shown <- s }

@@ -238,4 +238,6 @@ const (
 const (
 	// SnapshotsHaveLexicons lets a snapshot's file code its records by their common words. Before, all its blocks are in s2.
 	SnapshotsHaveLexicons Behaviour = 6
+	// OldRowsAreImported lets the registry hold the type of old rows that came with an import. Before, a version must have had their layout.
+	OldRowsAreImported Behaviour = 6
 )

@@ -171,13 +171,14 @@ func (t Table) prepare(all *Parts) error {
 	if t.Parent == "" {
 		return nil
 	}
-	if !t.Row.wrapsSlice() || t.Previous != nil && !t.Previous.wrapsSlice() {
+	if !t.Row.WrapsSlice() || t.Previous != nil && !t.Previous.WrapsSlice() {
 		return errors.New("it is a list, so its row must be a struct whose only field is a slice")
 	}
 	return all.checkOwner(t.Parent)
 }
 
-func (t *Type) wrapsSlice() bool { return len(t.Fields) == 1 && t.Fields[0].Type.Kind == Slice }
+// WrapsSlice reports whether a struct could be the row of a list.
+func (t *Type) WrapsSlice() bool { return len(t.Fields) == 1 && t.Fields[0].Type.Kind == Slice }
 
 func (f Former) prepare(all *Parts) error {
 	if i, ok := all.Table(f.Name); ok && f.Layout >= all.Tables[i].Layout {

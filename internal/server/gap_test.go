@@ -86,7 +86,7 @@ func TestTheGapsFollowABurstAtOnce(t *testing.T) {
 func TestAReplicaWithCoresToSpareNeedsNoGap(t *testing.T) {
 	g := gap{wanted: 10_000, most: 20_000}
 	var now, worked time.Duration
-	for _, c := range []struct{ percent, want time.Duration }{{70, 0}, {95, longestGap}, {50, 0}} {
+	for _, c := range []struct{ percent, want time.Duration }{{70, 0}, {95, longestGap}, {50, 0}, {85, longestGap}} {
 		for range time.Second / gapReview {
 			now, worked = now+gapReview, worked+gapReview*c.percent/100
 			g.messages.Add(int64(3 * g.most * gapReview.Seconds()))

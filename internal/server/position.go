@@ -7,6 +7,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/kept"
 )
 
 func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*api.PositionReply, error) {
@@ -31,7 +32,20 @@ func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*
 			return nil, grpcError(refusal)
 		}
 	}
+	if request.Claim >= kept.LeastHash && at.Ran == request.Claim { // so each guess at another's hash takes room of the guesser's
+		if reply.Contested, refusal = s.contested(ctx, ping.By, request.Claim); refusal != nil {
+			return nil, grpcError(refusal)
+		}
+	}
 	return reply, err
+}
+
+// contested must follow the claim, so that of two rivals at least one sees the other.
+func (s *service) contested(ctx context.Context, caller string, hash uint64) (bool, *api.Refusal) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	found, err := s.backend.Contested(ctx, caller, hash)
+	return found, notLookedUp(err)
 }
 
 // begun must follow a ping, so that it misses no sequence that had begun before it was asked.
@@ -47,8 +61,12 @@ func (s *service) begun(ctx context.Context, caller string, others []byte) ([]ui
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	places, err := s.backend.Begun(ctx, caller, ids)
-	if err != nil {
-		return nil, &api.Refusal{Code: api.CodeTimeout, Message: "the sequences could not be looked up: " + err.Error(), Retryable: true}
+	return places, notLookedUp(err)
+}
+
+func notLookedUp(err error) *api.Refusal {
+	if err == nil {
+		return nil
 	}
-	return places, nil
+	return &api.Refusal{Code: api.CodeTimeout, Message: "the sequences could not be looked up: " + err.Error(), Retryable: true}
 }

@@ -84,6 +84,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`call --batch` lost answers although nothing had failed](batch-loses-large-answers.md)
 - [A repeat of `call --batch` reported no lost answers, though `--answers` had holes](batch-repeat-hides-holes.md)
 - [A repeated batch left a new file of answers empty](batch-repeat-leaves-a-new-answers-file-empty.md)
+- [A file of calls ran again under another name](batch-runs-again-under-another-name.md)
 - [After a restore, a repeat of `call --batch` left answers out](batch-skips-answers-after-a-restore.md)
 - [A batch that its credentials stopped advised running it twice](batch-stopped-by-its-credentials-runs-twice.md)
 - [A file with a byte order mark, corrected while it ran, paid a line twice](batch-with-a-byte-order-mark-pays-a-line-twice.md)

@@ -10,7 +10,11 @@ The mirror keeps the landmarks of its position. Two histories part where either 
 
 **Restores by 1.4.0.** Those leave no landmark, and the mirror at first went by the first snapshot, so the lost rows stayed. It can see that the landmark of the archive's cluster is missing, so now it stops, and asks for the index as `--kept-through`.
 
-**What is left.** It cannot see that an earlier landmark is missing. Take two pasts, with the mirror at index 120 of cluster A. In one, A runs on to 150, and this release restores that state as C. In the other, 1.4.0 restores A's index 100 as B, which runs on to 150, and this release restores a backup of B as C.
-A backup does not name its cluster, so C has just one landmark in both, at 150. The same holds if the mirror followed B, and C comes from A. The rows from 101 to 120 are right in the first past and lost in the second. Asking after every restore would cure it, at the price of a mirror that never gets past one by itself. So it is an open bug.
+**Two restores.** It cannot see that an earlier landmark is missing. Take two pasts, with the mirror at index 120 of cluster A. In one, A runs on to 150, and this release restores that state as C. In the other, 1.4.0 restores A's index 100 as B, which runs on to 150, and this release restores a backup of B as C.
+A backup does not name its cluster, so C has just one landmark in both, at 150. The same holds if the mirror followed B, and C comes from A. The rows from 101 to 120 are right in the first past and lost in the second. Asking after every restore would cure it, at the price of a mirror that never gets past one by itself. So at first it stayed an open bug.
 
-**Tests.** `late-archive.txtar`, `override-late-archive.txtar`, `restore-by-1.4.0.txtar` and `TestWhereHistoriesPart`.
+A model that did not write that argument checked it, and did not pass it. The mirror cannot tell those pasts apart, but asking is right in both, and it need not ask for ever. Release 1.4.0 cannot read level 6, and a state has the time of its raise to that level.
+So no unrecorded restore lies between two states with the same raise, or of a ledger that began at level 6. The mirror keeps its position's level and raise, and asks after any other restore. It also asks after an override if its own position is below level 5, which had the same hole.
+The price is one `--kept-through` for a restore from before the raise, which this release alone may have made.
+
+**Tests.** `late-archive.txtar`, `override-late-archive.txtar`, `restore-by-1.4.0.txtar`, `TestWhereHistoriesPart`, `TestARestoreBy140BeforeAnotherLeavesNoLostRows` and `TestLandmarksAreTrustedOnlyWhereNoneCanBeMissing`.

@@ -183,6 +183,8 @@ func TestADrillUnderFaultsEndsWithTheMirrorEqualToTheExport(t *testing.T) {
 // BenchmarkMirror reports how far the mirror falls behind the wall clock under a drill's load, and how long its answers take. Run it once:
 //
 //	go test -tags tools ./cmd/rulebook/mirroring -run '^$' -bench Mirror -benchtime 1x -timeout 30m
+//
+// The load begins two minutes after the accounts are opened. With -drill 'testdata/burst.json --voters 1' it begins at once, and meets their backlog.
 func BenchmarkMirror(t *testing.B) {
 	b := startBench(t, strings.Fields(*drillFlags), strings.Fields(*serverSettings)...)
 	type sample struct {

@@ -74,6 +74,8 @@ var flaws = map[string]string{
 	"the history and the movements differ": `SELECT key FROM (SELECT key, index, cause, total, moved FROM movements WHERE cause <> 'mirror:opening' AND key <> '' AND time >= (SELECT history_from FROM mirror)
 		UNION ALL SELECT h.key, index, cause, m.key, -m.value::numeric FROM history h, json_each_text(moved) m WHERE time >= (SELECT history_from FROM mirror)) AS amounts
 		GROUP BY key, index, cause, total HAVING sum(moved) <> 0`,
+	"the flows and the movements differ": `SELECT cause FROM (SELECT date_trunc('minute', time), total, cause, sum(moved), count(*) FROM movements GROUP BY 1, 2, 3
+		EXCEPT TABLE flows) AS sums`,
 	"a transfer makes or loses money": `SELECT index::text FROM movements WHERE cause IN ('give', 'transfer') GROUP BY index, total HAVING sum(moved) <> 0`,
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/proof/story"
 )
 
@@ -23,10 +22,7 @@ func TestMirrorScripts(t *testing.T) {
 }
 
 func TestARestoreBy140BeforeAnotherLeavesNoLostRows(t *testing.T) {
-	if t.Parallel(); known.Bug(t, `unexpected match for .bob`) {
-		return
-	}
-	if !story.HasHistory() {
+	if t.Parallel(); !story.HasHistory() {
 		t.Skip("this copy of the source lacks release 1.4.0")
 	}
 	run(t, testscript.Params{Files: []string{"testdata/two-restores.txtar"}})

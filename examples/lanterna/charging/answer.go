@@ -60,7 +60,7 @@ func (c *Call) reasonOf(ran *client.Answer) string {
 		return ran.Reason
 	}
 	// So new a copy would have found its receipt. And the account does not remember whether it believed so large a report.
-	if ran.Time.Before(time.Unix(int64(c.request.Made), 0).Add(receiptLife)) || slices.ContainsFunc(c.Args.Services, mayBeImpossible) {
+	if c.request.Once || ran.Time.Before(time.Unix(int64(c.request.Made), 0).Add(receiptLife)) || slices.ContainsFunc(c.Args.Services, mayBeImpossible) {
 		return "too_late"
 	}
 	return ran.Reason

@@ -98,7 +98,7 @@ func (x *exchange) lookFor(forms []*tariff.CreditRequest, failure error) {
 	}
 	x.sent = time.Now()
 	x.cluster.Go(client.Command{Method: method, Args: forms[0], ID: x.id(), Deadline: longPast, Lifetime: receiptLife}, func(ran client.Answer, err error) {
-		if hasCode(err, protocol.IDReused) || hasCode(err, protocol.DeadlinePassed) {
+		if hasCode(err, protocol.IDReused) && !x.request.Once || hasCode(err, protocol.DeadlinePassed) {
 			x.lookFor(forms[1:], failure)
 		} else {
 			x.ran(ran, err)

@@ -212,7 +212,7 @@ func (x *exchange) send() {
 		command.Deadline = now.Add(min(0, x.firstSent.Add(resendFor).Sub(now)) + protocol.ArrivalWait)
 	}
 	x.cluster.Go(command, func(ran client.Answer, err error) {
-		if hasCode(err, protocol.IDReused) {
+		if hasCode(err, protocol.IDReused) && !x.request.Once {
 			x.lookFor(x.otherForms(), err)
 		} else {
 			x.ran(ran, err)

@@ -42,6 +42,8 @@ type Request struct {
 	Redated bool
 	// OnlyCopy is set for a request that could have run under another name. It gets an earlier copy's answer, and never runs.
 	OnlyCopy bool
+	// Once is set for a request that nothing tells from another which says the same. Its Mark is random, so that it gets no other's answer.
+	Once bool
 	// WantsReceipt asks for the ledger's own account of the request.
 	WantsReceipt bool
 	// Long is set if it holds much more memory than most.

@@ -16,7 +16,6 @@ import (
 	"example.com/rulebook/examples/lanterna/chf/nchf"
 	"example.com/rulebook/examples/lanterna/tariff"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -53,6 +52,13 @@ func (s *site) submitted(id int) object {
 	return event
 }
 
+// referenced returns an event with no charging identifier, for a message that has a reference.
+func (s *site) referenced(reference string) object {
+	event := s.text(nil)
+	event["sMSChargingInformation"].(object)["messageReference"] = reference
+	return event
+}
+
 func TestTwoEventsOfOneSecondAndIdentifierAreNotTakenForCopies(t *testing.T) {
 	s := newSite(t, "v1", plenty)
 	s.post(nchf.Path, s.text(object{"chargingId": 9, "to": "bob"}), "201 SUCCESS 1")
@@ -62,15 +68,53 @@ func TestTwoEventsOfOneSecondAndIdentifierAreNotTakenForCopies(t *testing.T) {
 	s.paid(0, 2)
 }
 
-// journal/the-5g-gateway.md shows that no gateway can pass both this and the tests of copies.
+// The second may be a copy, or another use. Even a marked one may be the copy of a second use, whose first sending was lost.
 func TestTwoMessagesThatSayTheVerySameAreNotBothSentForOnePrice(t *testing.T) {
-	if known.Bug(t, `got 201 SUCCESS 1, and not 400`) {
-		return
-	}
 	s := newSite(t, "v1", plenty)
-	toBob, toBobAgain := s.text(nil), s.text(nil)
-	s.post(nchf.Path, toBob, "201 SUCCESS 1")
-	s.post(nchf.Path, toBobAgain, "400 CHARGING_FAILED")
+	report := object{"ratingGroup": 1, "usedUnitContainer": []object{{"totalVolume": 1000}}}
+	unnamed := object{"pDUSessionChargingInformation": object{"userInformation": object{"servedGPSI": "msisdn-" + ada}}}
+	uses := []struct {
+		path string
+		body object
+	}{
+		{nchf.Path, s.text(nil)},
+		{nchf.Path, with(s.request(0, report), unnamed)},
+		{nchf.Path, with(s.request(0, octets(0, 1e6)), unnamed)},
+		{s.open() + "/update", s.request(0, report)},
+	}
+	for _, u := range uses {
+		if got := s.send(u.path, u.body); got.status >= 300 {
+			t.Fatalf("%v got %v", u.body, got)
+		}
+		for _, again := range []object{u.body, with(u.body, marked)} {
+			if got := s.post(u.path, again, "400 CHARGING_FAILED"); !strings.HasPrefix(got.Detail, "said_before:") {
+				t.Errorf("%v got %s", again, got.Detail)
+			}
+		}
+	}
+	s.paid(2, 1)
+	for range 3 { // The receipts go, and the account forgets more and more.
+		s.advance(40 * time.Minute)
+		for _, u := range uses {
+			if got := s.send(u.path, u.body); got.status < 400 {
+				t.Errorf("%v got %v later", u.body, got)
+			}
+		}
+	}
+	s.paid(2, 1)
+}
+
+func TestACopyOfAnEventThatIsNamedGetsTheFirstAnswer(t *testing.T) {
+	s := newSite(t, "v1", plenty)
+	for _, event := range []object{s.text(object{"chargingId": 9}), s.referenced("1"), s.referenced("2")} {
+		first := s.post(nchf.Path, event, "201 SUCCESS 1")
+		for _, again := range []object{event, with(event, marked)} {
+			if got := s.post(nchf.Path, again, "201 SUCCESS 1"); got.receipt != first.receipt {
+				t.Errorf("the copy got %s, and the first %s", got.receipt, first.receipt)
+			}
+		}
+	}
+	s.paid(0, 3)
 }
 
 func TestAMarkedCopyIsNotChargedAgainHoweverLate(t *testing.T) {

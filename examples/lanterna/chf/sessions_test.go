@@ -32,9 +32,13 @@ func TestEveryVersionChargesEachRequestOnceAtEitherGateway(t *testing.T) {
 			session := thrice(nchf.Path, s.request(0, octets(0, 1e6)), "201 SUCCESS 1000000").session
 			thrice(session+"/update", s.request(1, octets(800_000, 2e6)), "200 SUCCESS 2000000")
 			thrice(session+"/release", s.request(2, octets(5000, 0)), "204")
-			thrice(nchf.Path, s.text(nil), "201 SUCCESS 1")
+			thrice(nchf.Path, s.referenced("1"), "201 SUCCESS 1")
+			unnamed := s.text(nil)
+			s.post(nchf.Path, unnamed, "201 SUCCESS 1")
+			s.post(nchf.Path, unnamed, "400 CHARGING_FAILED")
+			s.post(nchf.Path, with(unnamed, marked), "400 CHARGING_FAILED")
 			s.post(session+"/update", s.request(3, octets(1000, 1e6)), "404 CONTEXT_NOT_FOUND")
-			if s.paid(805, 1); len(s.account().Reservations) > 0 {
+			if s.paid(805, 2); len(s.account().Reservations) > 0 {
 				t.Errorf("%+v is still held", s.account().Reservations)
 			}
 		})
@@ -110,7 +114,7 @@ func TestEventsWithNoIdentifierAreToldApartByAllThatTheySay(t *testing.T) {
 	s.paid(0, 3)
 	stamp := fmt.Sprintf(`"invocationTimeStamp":%q,"subscriberIdentifier":"msisdn-%s","oneTimeEvent":true`, s.Now().Format(time.RFC3339), ada)
 	s.post(nchf.Path, `{`+stamp+`,"nfConsumerIdentification":{"nFName":"a","nodeFunctionality":"SMSF"}}`, "201 SUCCESS 1")
-	s.post(nchf.Path, `{ "nfConsumerIdentification": {"nodeFunctionality": "SMSF", "nFName": "\u0061"}, `+stamp+"}\n", "201 SUCCESS 1")
+	s.post(nchf.Path, `{ "nfConsumerIdentification": {"nodeFunctionality": "SMSF", "nFName": "\u0061"}, `+stamp+"}\n", "400 CHARGING_FAILED")
 	s.paid(0, 4)
 }
 
@@ -151,9 +155,9 @@ func TestEqualReportsOfOneSecondAreNotTakenForCopies(t *testing.T) {
 	}
 	unnumbered := s.open() + "/update"
 	for container := range 10 {
-		s.post(unnumbered, report(0, container/2), "200 SUCCESS 1000000")
+		s.post(unnumbered, report(0, 1+container/2), "200 SUCCESS 1000000")
 	}
-	s.post(unnumbered, with(report(0, 4), object{"triggers": []object{{"triggerType": "RAT_CHANGE"}}}), "400 CHARGING_FAILED")
+	s.post(unnumbered, with(report(0, 5), object{"triggers": []object{{"triggerType": "RAT_CHANGE"}}}), "400 CHARGING_FAILED")
 	s.paid(5, 0)
 
 	stuck := s.post(nchf.Path, s.request(0), "201").session + "/update"

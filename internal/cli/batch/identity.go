@@ -20,6 +20,10 @@ import (
 // ErrAmbiguous is in the refusal of a file that may hold calls which have run as part of another.
 var ErrAmbiguous = errors.New("take out any calls that have run, and give the rest a new --key")
 
+// ErrAnotherName refuses a file that may have run under other credentials. How far it got there is private to those.
+var ErrAnotherName = errors.New("another caller or operator has set out to run this file, so some or all of its calls may have run. " +
+	"Repeat the command with its credentials. Or look for the calls in the feed, " + ErrAmbiguous.Error())
+
 // textSum begins the hash of a file's lines as they are spelt. Releases before 1.4.0 ran the file under that id.
 func (f *File) textSum() hash.Hash {
 	sum := sha256.New()
@@ -148,16 +152,27 @@ func (r *Run) refuseIfExtended(ctx context.Context, rules *client.Description) e
 	return err
 }
 
-// claimKey ties the file's key to its calls, or fails if that is tied to others.
-func (r *Run) claimKey(ctx context.Context) error {
-	ours, until, err := r.Cluster.Claim(ctx, claimID("key %q\n", r.key), binary.LittleEndian.Uint64(r.id[:]))
-	if err == nil && !ours {
-		err = fmt.Errorf("the key %q belongs to a file with other calls until %s: %w", r.key, until.Format(time.DateOnly), ErrAmbiguous)
+// claim ties the file's key to its calls, and tells other names that this one runs them. It fails if the key is tied to other calls,
+// or another name has claimed these. Each claim is made before it is compared, so of two names that begin together, at least one is refused.
+func (r *Run) claim(ctx context.Context) (refusal error) {
+	for _, id := range slices.Compact([]client.ID{r.id, r.untyped}) { // Another name may come after an upgrade, with other types.
+		holder := claimID("file %x\n", id[:])
+		if r.key != "" && id == r.id {
+			holder = claimID("key %q\n", r.key)
+		}
+		switch claim, err := r.Cluster.Stake(ctx, holder, binary.LittleEndian.Uint64(id[:])); {
+		case err != nil:
+			return err
+		case !claim.Ours:
+			return fmt.Errorf("the key %q belongs to a file with other calls until %s: %w", r.key, claim.Until.Format(time.DateOnly), ErrAmbiguous)
+		case claim.Contested:
+			refusal = ErrAnotherName
+		}
 	}
-	return err
+	return refusal
 }
 
-// admit refuses a file that has not begun, if it may be a changed form of one that has.
+// admit refuses a file that has not begun, if it may be a changed form of one that has, or another name's.
 func (r *Run) admit(ctx context.Context, at client.Position, rules *client.Description) error {
 	if at.Ran == 0 {
 		if err := r.refuseIfExtended(ctx, rules); err != nil {
@@ -165,10 +180,10 @@ func (r *Run) admit(ctx context.Context, at client.Position, rules *client.Descr
 		}
 	}
 	var err error
-	if r.key != "" && r.Calls > 0 {
-		err = r.claimKey(ctx)
+	if r.Calls > 0 {
+		err = r.claim(ctx)
 	}
-	if err == nil && r.id != r.untyped && r.id != r.TextID {
+	if (err == nil || at.Ran > 0) && r.id != r.untyped && r.id != r.TextID {
 		_, _, err = r.Cluster.Claim(ctx, r.versionClaim(), uint64(r.version)+1) // since a claim is at least 2
 	}
 	if at.Ran > 0 { // It goes on in any case. It has prolonged its claims, or made one if it began before the raise.

@@ -5,12 +5,16 @@ import (
 	"encoding/json"
 	"errors"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -21,9 +25,11 @@ type bank struct {
 
 func newBank(t *testing.T) bank { return bankOf(t, servertest.Start(t, true, "a")) }
 
-func bankOf(t *testing.T, cluster *servertest.Cluster) bank {
+func bankOf(t *testing.T, replicas *servertest.Cluster) bank { return bankAs(t, replicas, "operator") }
+
+func bankAs(t *testing.T, replicas *servertest.Cluster, name string) bank {
 	b := bank{T: t}
-	config, err := client.Load(filepath.Join(cluster.Dir, "operator"))
+	config, err := client.Load(filepath.Join(replicas.Dir, name))
 	b.must(err)
 	config.Timeout = 5 * time.Minute
 	b.cluster, err = client.New(config)
@@ -146,4 +152,86 @@ func TestHalfASurrogatePairIsRefusedInUTF16(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 	b.want("add", "", strings.Replace(file, "*\x00", "\x3d\xd8\x00\xde", 1), nil, 0)
+}
+
+// banksOf returns the operator's, and that of each caller.
+func banksOf(t *testing.T, callers ...string) []bank {
+	replicas := servertest.Start(t, true, "a")
+	all := []bank{bankOf(t, replicas)}
+	for _, name := range callers {
+		replicas.Admit(t, name, cluster.Grant{Methods: []string{"add"}})
+		all = append(all, bankAs(t, replicas, name))
+	}
+	return all
+}
+
+func TestAFileThatAnotherNameHasBegunIsRefused(t *testing.T) {
+	all := banksOf(t, "shop", "shop+2", "mall")
+	operator, shop, successor, mall := all[0], all[1], all[2], all[3]
+	respelt := `{"amount": "1", "account": "ann"}` + "\n" + ten
+	for i, key := range []string{"", "march"} {
+		paid := int64(11 * (i + 1))
+		shop.want("add", key, one+ten, nil, paid)
+		operator.want("add", key, one+ten, ErrAnotherName, paid)
+		mall.want("add", key, respelt, ErrAnotherName, paid)
+		mall.want("add", key, one+ten, ErrAnotherName, paid)
+		shop.want("add", key, respelt, nil, paid) // Their attempts do not stop it.
+		successor.want("add", key, one+ten, nil, paid)
+	}
+	mall.want("add", "march-again", one+ten, nil, 33)
+	operator.want("add", "april", one, nil, 34)
+	mall.want("add", "april", ten, nil, 44) // A key alone is nobody's.
+}
+
+// The file's id depends on the method's types, which an upgrade may change.
+func TestAnotherNamesFileIsKnownUnderOtherTypes(t *testing.T) {
+	all := banksOf(t, "shop")
+	const text = `{"account":"ann","amount":"1"}`
+	all[1].want("add", "", text, nil, 1)
+	run := all[0].runOf("add", "", text)
+	var err error
+	run.untyped, err = run.idUnder(t.Context(), nil)
+	all[0].must(err)
+	run.id = client.ID{1} // as other types would have it
+	if err := run.claim(t.Context()); !errors.Is(err, ErrAnotherName) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestOfTwoNamesThatBeginAFileTogetherAtMostOneRunsIt(t *testing.T) {
+	all := banksOf(t, "shop")
+	var paid atomic.Int64
+	for round := range 10 {
+		before := paid.Load()
+		var both sync.WaitGroup
+		for _, b := range all {
+			run := b.runOf("add", strconv.Itoa(round), one)
+			both.Go(func() {
+				if _, err := run.Finish(t.Context()); err == nil {
+					paid.Add(1)
+				} else if !errors.Is(err, ErrAnotherName) {
+					t.Error(err)
+				}
+			})
+		}
+		if both.Wait(); paid.Load() > before+1 {
+			t.Fatal("both ran it")
+		}
+	}
+	all[0].want("add", "", ten, nil, paid.Load()+10)
+}
+
+// Positions are small numbers, and stay private.
+func TestOnlyAHashThatIsClaimedCanBeContested(t *testing.T) {
+	all := banksOf(t, "shop")
+	contested := func(b bank, id byte, number uint64) bool {
+		claim, err := b.cluster.Stake(t.Context(), client.ID{id}, number)
+		b.must(err)
+		return claim.Contested
+	}
+	const hash = 1 << 60
+	all[0].want("add", "", one+ten, nil, 11)
+	if contested(all[1], 1, 2) || contested(all[0], 1, hash) || contested(all[0], 2, hash) || contested(all[1], 1, hash) || !contested(all[1], 2, hash) {
+		t.Error("a claim was misjudged")
+	}
 }

@@ -20,7 +20,8 @@ func write(t *testing.T, place string) string {
 
 func TestANewProjectPassesItsTest(t *testing.T) {
 	t.Setenv("GOPROXY", "off") // its libraries are among ours, in the same versions
-	test := exec.Command("go", "test", "-trimpath", "./...")
+	// A flag such as -trimpath would have its libraries compiled again.
+	test := exec.Command("go", "test", "./...")
 	test.Dir = write(t, "cafe")
 	if output, err := test.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s\nIf the kit lacks a package, add it to rulebook.Sources or to libraries.", err, output)

@@ -68,6 +68,7 @@ type sequences struct {
 	byID    map[[16]byte]Sequence // expired ones too, until they are cleared
 	live    tally
 	shares  shares // of the live ones
+	claims  claims // of the live ones
 	cleared int64  // the day on which that was last done
 }
 
@@ -94,6 +95,7 @@ func (s *Set) putSequence(q Sequence) {
 	if old := s.sequences.byID[q.ID]; old.Until > s.now {
 		s.sequences.live.subtract(old.tally(s.seed))
 		s.sequences.shares.subtract(q.ID[:], sequenceBytes)
+		s.sequences.claims.count(old, -1)
 	}
 	if s.sequences.byID[q.ID] = q; q.Until > s.now {
 		s.countSequence(q)
@@ -105,11 +107,12 @@ func (s *Set) putSequence(q Sequence) {
 func (s *Set) countSequence(q Sequence) {
 	s.sequences.live.add(q.tally(s.seed))
 	s.sequences.shares.add(q.ID[:], sequenceBytes)
+	s.sequences.claims.count(q, 1)
 }
 
 // recountSequences is needed whenever the time moves to another day, forward or back.
 func (s *Set) recountSequences() {
-	s.sequences.live, s.sequences.shares = tally{}, shares{}
+	s.sequences.live, s.sequences.shares, s.sequences.claims = tally{}, shares{}, claims{}
 	for _, q := range s.sequences.byID {
 		if q.Until > s.now {
 			s.countSequence(q)

@@ -15,7 +15,7 @@
 //	schedule.go                or it waits for a set time
 //	probation.go, referees.go  verdicts, and which earlier rules a probation consults
 //	rollback.go, held.go       the way back, and what becomes of a repair's steps then
-//	registry.go                the tables and timers that entries hold
+//	registry.go, inherited.go  the tables and timers that entries hold
 //	passes.go, jobs.go         the running pass
 //	places.go, timers.go       the order of an entry's steps, and whose code runs each
 //	modules.go, needed.go      the modules' bytes, and which of them must be kept compiled

@@ -24,7 +24,9 @@ func (r *Registry) encode(e *codec.Encoder, level int) {
 		e.String(t.Name)
 		e.Uint32(t.Layout)
 		e.Flag(t.Kept)
-		e.Flag(t.Dropped)
+		if e.Flag(t.Dropped); t.inherited {
+			e.String(t.Row.String())
+		}
 	}
 	e.Count(len(r.starts))
 	for _, start := range r.starts {
@@ -47,7 +49,9 @@ func (c *Catalog) decodeRegistry(d *codec.Decoder) {
 	var r Registry
 	if release.Entries.At(c.Level) {
 		for range d.Count() {
-			r.Tables = append(r.Tables, Table{Name: d.String(), Layout: d.Uint32(), Kept: d.Flag(), Dropped: d.Flag()})
+			t := Table{Name: d.String(), Layout: d.Uint32(), Kept: d.Flag(), Dropped: d.Flag()}
+			c.decodeInherited(d, &t)
+			r.Tables = append(r.Tables, t)
 		}
 		for range d.Count() {
 			r.starts = append(r.starts, d.Int64())

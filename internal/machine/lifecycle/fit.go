@@ -105,6 +105,9 @@ func (c *Catalog) checkParts(d *schema.Description) error {
 			return refusal.New(protocol.RecordChanged, "%v", err)
 		}
 	}
+	if err := c.checkFormers(d); err != nil {
+		return refusal.New(protocol.RecordChanged, "%v", err)
+	}
 	return nil
 }
 

@@ -50,7 +50,8 @@ type Table struct {
 	Kept    bool
 	Dropped bool // its rows are gone, or the running pass is removing them
 
-	declared *schema.Table // by the latest version that had it in this layout
+	declared  *schema.Table // by the latest version that had it in this layout
+	inherited bool          // see inherited.go
 }
 
 // String returns the name that operators know it by, such as sim, or record@1 if it is Kept.
@@ -164,6 +165,7 @@ func (c *Catalog) setRegistry(r Registry) {
 	for i := range c.Versions {
 		r.bindings = append(r.bindings, r.bind(&c.Versions[i]))
 	}
+	r.bindInherited()
 	c.findRepairs(&r)
 	r.marks = slices.ContainsFunc(r.Jobs, func(j JobRun) bool { return j.Mark != 0 })
 	r.starts = append(make([]int64, len(c.Versions)-len(r.starts)), r.starts...)

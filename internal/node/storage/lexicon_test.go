@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
+
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -101,13 +103,25 @@ func TestACodedBlockKeepsItsForm(t *testing.T) {
 	l := new(lexicon)
 	l.long[5], l.short[0x107] = 0x3837363534333231, 0x64636261
 	block := slices.Concat(
-		[]byte{0, codedBlock, 1, 2, 0, 0, 8 + 2*32, 0, 0, 0, 1, 1, 0, 0, 8 + 2, 0, 0, 0},
+		[]byte{0, 1, 1, 2, 0, 0, 8 + 2*32, 0, 0, 0, 1, 1, 0, 0, 8 + 2, 0, 0, 0},
 		[]byte{255, 255, 255, 255, 0, 0, 0, 0}, bytes.Repeat([]byte{5, 0}, 32),
 		[]byte{2, 0, 0, 0, 0, 0, 0, 0, 7, 1},
 		bytes.Repeat([]byte("...."), 63), []byte("!"))
 	want := slices.Concat(bytes.Repeat([]byte("12345678"), 32), []byte("....abcd"), bytes.Repeat([]byte("...."), 62), []byte("!"))
 	if got, err := l.expand(nil, block); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("it reads as %q, with %v", got, err)
+	}
+}
+
+func TestALexiconKeepsItsForm(t *testing.T) {
+	words := make([]byte, 8<<14+4<<16)
+	copy(words[8*5:], "12345678")
+	copy(words[8<<14+4*0x107:], "abcd")
+	block := append([]byte{0, 2}, s2.Encode(nil, words)...)
+	want := new(lexicon)
+	want.long[5], want.short[0x107] = 0x3837363534333231, 0x64636261
+	if got, err := parseLexicon(block); kindOf(block) != lexiconBlock || err != nil || *got != *want {
+		t.Errorf("it is read as another lexicon, or with %v", err)
 	}
 }
 

@@ -40,8 +40,13 @@ type audit struct {
 	logsRead map[*rig.Process]int // bytes
 	unborn   map[logPlace]bool    // where a log may say that SIGTERM ended the process
 
+	cores   map[int]int     // of each replica's latest start
+	volumes map[int]*volume // of the voters, with -volumes
+	booting sync.RWMutex    // keeps stalls from signalling a replica as it starts
+
 	annexed      bool                     // it has only voters
 	commandLines atomic.Pointer[[]string] // the programs that take part of the load, while it goes every way
+	gentle       atomic.Bool              // the load leaves out its costly calls, and no replica starts on one core
 	blackedOut   atomic.Bool              // a hardship has stopped every voter
 
 	mu         sync.Mutex
@@ -58,7 +63,7 @@ func newAudit() *audit {
 	return &audit{
 		random: rand.New(rand.NewPCG(*seed, 0)), draws: rand.New(rand.NewPCG(*seed, 1)), deaths: rand.New(rand.NewPCG(*seed, 5)), began: began,
 		history: history.History{Began: began.UnixNano()},
-		modules: map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Process]int{}, unborn: map[logPlace]bool{},
+		cores:   map[int]int{}, modules: map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Process]int{}, unborn: map[logPlace]bool{},
 	}
 }
 
@@ -76,6 +81,7 @@ func (a *audit) launch(binary string) {
 		create = a.createOld
 	}
 	create(filepath.Join(*dir, "cluster"), len(members), args...)
+	a.mountVolumes()
 	a.callers = connect(filepath.Join(*dir, "cluster"))
 	a.start(members...)
 }
@@ -97,10 +103,12 @@ func (a *audit) startAnnexBy(create func(b *audit, home string, members int, arg
 	b.Mesh, b.random, b.began = must(mesh.New(a.Workshop)), a.random, a.began
 	b.annexed = true
 	create(b, home, mesh.Size, args...)
+	b.mountVolumes()
 	b.callers = connect(home)
 	b.start(voters...)
 	return b, func() {
 		b.kill(voters...)
+		b.removeVolumes()
 		b.close()
 		a.checkLogsOf(b.replicas)
 	}
@@ -144,9 +152,13 @@ func (a *audit) say(format string, args ...any) {
 // did logs and counts a fault.
 func (a *audit) did(fault string, targets ...int) {
 	a.say("  %s %v", fault, names(targets))
+	a.count(fault, max(len(targets), 1))
+}
+
+func (a *audit) count(fault string, times int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.faults[fault] += max(len(targets), 1)
+	a.faults[fault] += times
 }
 
 func (a *audit) fail(check, format string, args ...any) {
@@ -193,6 +205,7 @@ func (a *audit) finish() {
 	a.checkIndexes()
 	a.save()
 	a.checkHistory("", &a.history)
+	a.forge()
 	if a.remote() {
 		return
 	}
@@ -204,6 +217,18 @@ func (a *audit) finish() {
 		a.checkLogs()
 	}
 	a.kill(members...)
+	a.removeVolumes()
+}
+
+// forge plants violations in a record that has passed. The check must find each.
+func (a *audit) forge() {
+	if len(a.violations) > 0 {
+		return
+	}
+	planted, missed := history.Forge(&a.history)
+	if a.say("planted %d violations, and missed %d", planted, len(missed)); len(missed) > 0 {
+		a.fail("planted", "the check missed %q", missed)
+	}
 }
 
 // failAll reports the first few violations of each check, and counts them all.

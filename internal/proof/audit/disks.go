@@ -43,6 +43,7 @@ func (a *audit) putBack(replicas ...int) {
 	for _, i := range replicas {
 		a.did("old disk", i)
 		check(a.replicas[i].ReplaceDisk(a.replicas[i].Dir + ".old"))
+		a.settle(i)
 	}
 }
 

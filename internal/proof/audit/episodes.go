@@ -52,13 +52,15 @@ var episodes = map[string]func(*audit){
 	"silence": (*audit).silence, "impatience": (*audit).impatience, "hush": (*audit).hush,
 	"sidedoor": (*audit).sideDoor, "canopy": (*audit).canopy, "mildew": (*audit).mildew, "taint": (*audit).taint,
 	"midnight": (*audit).midnight, "vigil": (*audit).vigil, "ordeal": (*audit).ordeal, "voyage": (*audit).voyage,
+	"noise": (*audit).noise, "starve": (*audit).starve, "flurry": (*audit).flurry, "havoc": (*audit).havoc,
+	"latecomers": (*audit).latecomers, "distrust": (*audit).distrust,
 }
 
 // open episodes show known issues, and fail. They run only when they are named.
 var open = map[string]func(*audit){"reboot": (*audit).reboot, "relapse": (*audit).relapse}
 
-// demanding episodes need more than the rest: versitygw, or an idle machine. They too run only when they are named.
-var demanding = map[string]func(*audit){"bucket": (*audit).bucket, "stopwatch": (*audit).stopwatch}
+// demanding episodes need more than the rest: versitygw, PostgreSQL, or an idle machine. They too run only when they are named.
+var demanding = map[string]func(*audit){"bucket": (*audit).bucket, "mirror": (*audit).mirror, "stopwatch": (*audit).stopwatch}
 
 // amongNine are the episodes of a run with nine voters. Most others count on there being seven.
 var amongNine = map[string]func(*audit){

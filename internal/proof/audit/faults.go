@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"syscall"
@@ -40,6 +41,11 @@ func others(replicas []int) []int {
 	return slices.DeleteFunc(slices.Clone(voters), func(i int) bool { return slices.Contains(replicas, i) })
 }
 
+// siteOf returns the voters at a replica's site.
+func siteOf(replica int) []int {
+	return slices.DeleteFunc(slices.Clone(voters), func(i int) bool { return roster[i][0] != roster[replica][0] })
+}
+
 func (a *audit) shuffled(replicas []int) (order []int) {
 	for _, at := range a.random.Perm(len(replicas)) {
 		order = append(order, replicas[at])
@@ -69,13 +75,26 @@ func (a *audit) linger(limit time.Duration) {
 func (a *audit) start(replicas ...int) {
 	a.say("  start %v", names(replicas))
 	for _, i := range replicas {
-		a.boot(i, 1+a.random.IntN(4))
+		cores := 1 + a.random.IntN(4)
+		if a.gentle.Load() {
+			cores = max(cores, 2)
+		}
+		a.boot(i, cores)
 	}
 }
 
 // boot starts one replica on so many cores.
 func (a *audit) boot(replica, cores int) {
 	a.Net.SetDead(replica, false)
+	if v := a.volumes[replica]; v != nil && v.idle {
+		v.sync()
+		v.idle = false
+	}
+	if !a.replicas[replica].Running() {
+		a.cores[replica] = cores
+	}
+	a.booting.Lock()
+	defer a.booting.Unlock()
 	check(a.replicas[replica].Start(cores))
 }
 
@@ -126,6 +145,34 @@ func (a *audit) killInSilence(replicas ...int) {
 func (a *audit) killAloud(replicas ...int) {
 	check(rig.PowerCut(a.processes(replicas)...))
 	a.did("kill", replicas...)
+	for _, i := range replicas {
+		if v := a.volumes[i]; v != nil {
+			a.count(map[bool]string{true: "power cut", false: "power cut that spared the test file"}[v.cut(a.deaths)], 1)
+		}
+	}
+}
+
+func (a *audit) mountVolumes() {
+	a.volumes = map[int]*volume{}
+	for _, i := range voters {
+		if *images != "" {
+			a.volumes[i] = newVolume(a.replicas[i])
+		}
+	}
+}
+
+func (a *audit) removeVolumes() {
+	for _, v := range a.volumes {
+		v.remove()
+	}
+	clear(a.volumes)
+}
+
+// settle makes what the audit has done to a replica's disk outlast a power cut.
+func (a *audit) settle(replica int) {
+	if v := a.volumes[replica]; v != nil {
+		v.sync()
+	}
 }
 
 // slay kills only the processes. Their machines stay up, so voters keep their witnesses.
@@ -152,6 +199,7 @@ func (a *audit) wipe(replicas ...int) {
 	a.did("wipe", replicas...)
 	for _, i := range replicas {
 		check(os.RemoveAll(a.replicas[i].Data()))
+		a.settle(i)
 	}
 }
 
@@ -160,6 +208,9 @@ func (a *audit) flip(name string, replicas ...int) (undo func()) { return a.set(
 
 // set is flip for a switch that takes a value.
 func (a *audit) set(name, value string, replicas ...int) (undo func()) {
+	if *plain {
+		check(fmt.Errorf("the fault %s needs a run without -plain", name))
+	}
 	a.did(name, replicas...)
 	for _, i := range replicas {
 		check(os.WriteFile(a.replicas[i].Switch(name), []byte(value), 0o644))

@@ -65,6 +65,9 @@ func (a *audit) invite() (g *guests, leave func()) {
 func (a *audit) visit(through *client.Client, c *history.Command, done func()) {
 	command, sent := forClient(c, a.deadline), a.now()
 	c.Guest, command.Tag = true, new(atomic.Int32)
+	if keyed(c) && c.Args.Token%2 == 0 { // as most programs do
+		c.OwnID, c.Foreign, command.ID, command.Deadline = true, true, client.ID{}, time.Time{}
+	}
 	through.Go(command, func(answer client.Answer, err error) {
 		got := fromClient(answer, err)
 		got.Via, got.Sent, got.Ended = "guest", sent, a.now()

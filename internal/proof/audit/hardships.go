@@ -83,18 +83,20 @@ func (a *audit) fillAll([]int) {
 func (a *audit) crowdOut(few []int) {
 	const volume, ample, step = 1 << 30, 120 << 20, 4 << 20
 	defer a.set("small_disk", "1048576", voters...)()
-	var files []*os.File
+	other := func(i int) string { return filepath.Join(a.replicas[i].Data(), "other") }
 	for _, i := range voters {
-		file := must(os.Create(filepath.Join(a.replicas[i].Data(), "other")))
-		defer os.Remove(file.Name())
-		defer file.Close()
-		files = append(files, file)
+		check(os.WriteFile(other(i), nil, 0o600))
+		defer a.settle(i)
+		defer os.Remove(other(i))
 	}
 	for taken := int64(volume - ample); taken <= volume; taken += step {
-		for _, file := range files {
-			check(file.Truncate(taken)) // which takes no real room
+		for _, i := range voters {
+			check(os.Truncate(other(i), taken)) // which takes no real room
 		}
 		a.linger(600 * time.Millisecond)
+	}
+	for _, i := range few {
+		a.settle(i)
 	}
 	a.kill(few...)
 	a.start(few...)

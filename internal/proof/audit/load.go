@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,6 +62,9 @@ func (a *audit) draw(random *rand.Rand) *history.Command {
 		if pick -= mix[method]; pick < 0 {
 			break
 		}
+	}
+	if a.gentle.Load() && slices.Contains([]string{"trap", "spin", "gorge", "recurse"}, method) {
+		method = "topup"
 	}
 	if method == "loose" {
 		return a.loose()

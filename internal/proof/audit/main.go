@@ -28,6 +28,9 @@ var (
 	size     = flag.Int("voters", 7, "7, or 9 for the episodes that suit three voters to a site")
 	rate     = flag.Int("rate", 1500, "commands a second")
 	accounts = flag.Int("accounts", 20_000, "accounts to open")
+	images   = flag.String("volumes", "", "keep each voter on a loop device, with its image in this folder, so that a power cut drops what was not synced. It needs root")
+	plain    = flag.Bool("plain", false, "build rulebook as it is released, for episodes that need none of the fault build's switches")
+	period   = flag.Duration("snapshot-every", 0, "the time between snapshots, such as the 160s of a state of 1 GB (default: that of this small state)")
 	commit   = flag.String("commit", "HEAD", "the commit to build")
 	// -tree checks a change before it is committed. It is off so that each run names a commit, and can be repeated.
 	// Set it while you work on a fix. It gains no speed. See journal/audit.md.
@@ -98,7 +101,7 @@ func source() string {
 	return filepath.Join(*dir, "source")
 }
 
-// build makes the fault build of rulebook, and returns its path.
+// build makes rulebook, and returns its path.
 func build() string {
 	binary, source := filepath.Join(*dir, "rulebook"), source()
 	if !*tree {
@@ -117,7 +120,11 @@ func unpack(commit, source string) {
 }
 
 func compile(source, binary string, flags ...string) {
-	run(source, "go", slices.Concat([]string{"build", "-trimpath", "-buildvcs=false", "-tags", "faults", "-o", binary}, flags, []string{"./cmd/rulebook"})...)
+	tags := "faults"
+	if *plain {
+		tags = ""
+	}
+	run(source, "go", slices.Concat([]string{"build", "-trimpath", "-buildvcs=false", "-tags", tags, "-o", binary}, flags, []string{"./cmd/rulebook"})...)
 }
 
 func run(in, name string, args ...string) string {

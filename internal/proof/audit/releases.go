@@ -34,6 +34,11 @@ func (a *audit) create(home string, members int, args ...string) {
 		args = append(slices.Clip(args), "--trust", "caller")
 	}
 	a.replicas = must(a.Make(home, members, args...))
+	for i, r := range a.replicas {
+		if *period > 0 {
+			a.replicas[i] = a.Program(r.Dir, a.Binary, "serve", "--dir", r.Dir, "--snapshot-every", period.String())
+		}
+	}
 }
 
 // createOld is create with the last release, which the replicas run until install gives them another.
@@ -56,18 +61,23 @@ func (a *audit) replace(binary string, replica int) {
 	a.start(replica)
 }
 
-// rollVoters takes the voters to this release one by one, with a hardship after each. It calls busy before every step.
-func (a *audit) rollVoters(busy func()) {
+// rollVoters takes the voters to a release one by one, with a hardship after every so many, and stalls while the releases are mixed. It calls busy before every step.
+func (a *audit) rollVoters(binary string, every int, busy func()) {
 	order, faults := a.shuffled(voters), a.deal(a.hardships())
 	a.copyDisks(voters...)
 	for n, i := range order {
 		a.mustReturn()
 		busy()
-		a.replace(a.Binary, i)
+		a.replace(binary, i)
 		a.mustReturn()
-		a.suffer(faults[n%len(faults)])
+		if (n+1)%every == 0 {
+			a.suffer(faults[n%len(faults)])
+		}
 		if n+1 == len(voters)/2 {
 			a.fillSome(order[:n+1])
+		}
+		if n+1 == len(voters)/2+1 && !a.annexed {
+			a.amidNoise(func(g *guests) { a.jolt(g, 15) })
 		}
 	}
 }
@@ -103,7 +113,7 @@ func (a *audit) raiseUnder(fault hardship) {
 	}
 }
 
-// cross takes the cluster and its archivers from the last release to the next level, through rewrites and every hardship.
+// cross takes the cluster and its archivers from the last release to the next level, with a trip all the way back, through rewrites and every hardship.
 // The command lines of both releases call it meanwhile, and one archive must span it all.
 func (a *audit) cross() {
 	a.say("episode cross")
@@ -112,14 +122,18 @@ func (a *audit) cross() {
 	check(os.Symlink(lastBinary(), program))
 	s := a.startArchiveBy(program, must(os.MkdirTemp(*dir, "archive-")))
 	var waits []func() error
-	doors := a.shuffled(observers)
-	a.rollVoters(func() {
-		a.nthRewrite(&waits)
-		if len(doors) > 0 {
-			a.replace(a.Binary, doors[0])
-			doors = slices.Delete(doors, 0, 1)
-		}
-	})
+	for trip, binary := range []string{a.Binary, lastBinary(), a.Binary} {
+		doors := a.shuffled(observers)
+		a.rollVoters(binary, trip+1, func() {
+			if len(doors)%2 == 1 { // three to a roll, since each check of the archive replays them all
+				a.nthRewrite(&waits)
+			}
+			if len(doors) > 0 {
+				a.replace(binary, doors[0])
+				doors = slices.Delete(doors, 0, 1)
+			}
+		})
+	}
 	if errorOf(a.operator.RaiseLevel(context.Background(), nextLevel)) == nil {
 		a.fail("format", "the level rose while the archivers lacked it")
 	}
@@ -134,7 +148,9 @@ func (a *audit) cross() {
 	a.raiseUnder(a.deal(a.everyHardship())[0])
 	a.mustAllSucceed(waits)
 	a.mustRecover("raising the level")
+	a.stopLoad() // since the replays need the cores
 	a.mustRestore(s, a.checkArchive(s))
+	a.stopLoad = a.startLoad()
 	a.retireArchive(s)
 	a.checkLogs()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -145,6 +146,50 @@ func (a *audit) phantom() {
 	burst.Wait()
 	a.insistAll(traps)
 	a.mustFollow("probation", version)
+}
+
+// distrust has a second caller send twice as many failures as probation allows, before and after a power cut.
+// The rules must stay while it is not trusted, and return at the right call once it is.
+func (a *audit) distrust() {
+	name, folder := a.admit()
+	stranger, ctx := connectAs(a.home, folder), context.Background()
+	defer stranger.close()
+	terms := client.Terms{Window: 1_000_000, Allowed: 100}
+	trip := func(untrusted bool) {
+		var burst sync.WaitGroup
+		for n := range 2 * int(terms.Allowed) {
+			c := a.command("settle", history.Args{Account: "a1", To: "tripwire"})
+			c.Caller, c.Foreign, c.Untrusted = name, true, untrusted
+			burst.Go(func() {
+				eventually(patience, func() bool {
+					return a.record(c, func() history.Attempt { return stranger.anyWay(n, rand.IntN(len(members)), c) }).Answer != nil
+				})
+			})
+		}
+		burst.Wait()
+	}
+	blackOut := func(change func(context.Context, string) (uint64, error)) {
+		a.startSnapshots(members...)()
+		if !eventually(patience, func() bool { return errorOf(change(ctx, name)) == nil }) {
+			a.fail("trust", "it cannot be changed")
+		}
+		a.kill(members...)
+		a.forget(a.shuffled(voters)[:len(voters)/2]...)
+		a.start(members...)
+		a.mustRecover("a blackout on probation")
+	}
+	a.mustSucceed(a.submit(a.next(0, "touchy"), client.UpgradeOptions{Probation: &terms}, client.Done))
+	version := a.active().Number
+	trip(true)
+	must(a.operator.Trust(ctx, name))
+	blackOut(a.operator.Distrust)
+	trip(true)
+	if active := a.active(); active.Number != version {
+		a.fail("trust", "an untrusted caller alone brought %+v", active)
+	}
+	blackOut(a.operator.Trust)
+	trip(false)
+	a.mustFollow("trust", version)
 }
 
 // noReturn has a new layout fail its probation. It must stay, with its sweep paused through a crash, until corrected rules come.

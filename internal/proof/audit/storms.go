@@ -121,12 +121,9 @@ func (a *audit) stopwatch() {
 	for _, how := range []string{"kill", "freeze", "cut", "kill the site", "cut the site", "cut a link"} {
 		time.Sleep(8 * time.Second) // for the lead to settle
 		order := a.lineup()
-		site := func(of int) []int {
-			return slices.DeleteFunc(slices.Clone(voters), func(i int) bool { return roster[i][0] != roster[of][0] })
-		}
 		lost := order[:1]
 		if len(how) > len("freeze") {
-			lost = site(order[0])
+			lost = siteOf(order[0])
 		}
 		door := a.shuffled(others(lost))[0]
 		stop := a.timeSilence(door)
@@ -139,7 +136,7 @@ func (a *audit) stopwatch() {
 		case "cut", "cut the site":
 			between(lost, without(members, lost...), a.Net.Cut)
 		default:
-			between(lost, site(door), a.Net.Cut)
+			between(lost, siteOf(door), a.Net.Cut)
 		}
 		time.Sleep(4 * time.Second)
 		silence := stop()

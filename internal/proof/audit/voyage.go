@@ -31,7 +31,7 @@ func (a *audit) voyage() {
 	stop := a.converseAll(b, subscribers)
 	var waits []func() error
 	rolled := 0
-	b.rollVoters(func() {
+	b.rollVoters(b.Binary, 1, func() {
 		if rolled++; rolled == len(voters)/2+1 {
 			waits = append(waits, b.activate(oldV3))
 		}

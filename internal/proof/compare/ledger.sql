@@ -15,28 +15,37 @@ BEGIN
   RETURN CASE WHEN FOUND THEN change ELSE 0 END;
 END $$;
 
--- The same for commands sorted by account, in two statements, which write a busy account only once.
+-- The same for commands sorted by account. One statement applies them all, and visits each row once. The few accounts
+-- whose money may not have sufficed are then put right, before the commit.
 -- Batches lock rows in ascending order, so they cannot deadlock.
 CREATE FUNCTION apply_batch(targets int[], kinds int[], units int[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE
-  ids int[]; balances bigint[]; changes bigint[]; change bigint; slot int := 1;
+  changes bigint[] := ARRAY(SELECT price(unnest(kinds), unnest(units)));
+  account int; funds bigint; i int;
 BEGIN
-  SELECT array_agg(id), array_agg(balance) INTO ids, balances
-    FROM (SELECT id, balance FROM accounts WHERE id = ANY (targets) ORDER BY id FOR NO KEY UPDATE) locked;
-  FOR i IN 1 .. cardinality(targets) LOOP
-    IF ids[slot] <> targets[i] THEN slot := slot + 1; END IF;
-    change := price(kinds[i], units[i]);
-    IF balances[slot] + change < 0 THEN change := 0; END IF;
-    balances[slot] := balances[slot] + change;
-    changes[i] := change;
+  FOR account, funds IN
+    WITH moved AS (
+      UPDATE accounts SET balance = balance + net
+        FROM (SELECT id, sum(change)::bigint net, sum(least(change, 0))::bigint debits
+                FROM (SELECT unnest(targets) id, unnest(changes) change) commands GROUP BY id ORDER BY id) sums
+       WHERE accounts.id = sums.id RETURNING accounts.id, balance - net AS before, debits)
+    SELECT id, before FROM moved WHERE before + debits < 0
+  LOOP
+    i := array_position(targets, account);
+    WHILE targets[i] = account LOOP
+      IF funds + changes[i] < 0 THEN changes[i] := 0; END IF;
+      funds := funds + changes[i];
+      i := i + 1;
+    END LOOP;
+    UPDATE accounts SET balance = funds WHERE id = account;
   END LOOP;
-  UPDATE accounts SET balance = new.balance FROM unnest(ids, balances) new (id, balance) WHERE accounts.id = new.id;
   RETURN changes;
 END $$;
 
 -- Rewrites one share of the table, 200 rows at a time, and then the busy rows that it skipped, one at a time.
 -- So it never waits while it holds a lock. Only its last commit waits for the standbys, which then have the rest too.
-CREATE PROCEDURE rewrite(share int, shares int, total int, next_layout int) LANGUAGE plpgsql AS $$
+-- If it is paced, it also waits for them after every 2,000 rows, so that its log never queues ahead of the commands'.
+CREATE PROCEDURE rewrite(share int, shares int, total int, next_layout int, paced bool) LANGUAGE plpgsql AS $$
 DECLARE account int;
 BEGIN
   SET synchronous_commit = off;
@@ -44,6 +53,11 @@ BEGIN
     UPDATE accounts SET layout = next_layout, profile = reverse(profile)
      WHERE ctid = ANY (ARRAY(SELECT ctid FROM accounts WHERE id BETWEEN low AND low + 199 FOR NO KEY UPDATE SKIP LOCKED));
     COMMIT;
+    IF paced AND low % 2000 = 0 THEN
+      SET LOCAL synchronous_commit = on;
+      PERFORM pg_logical_emit_message(true, 'paced', '');
+      COMMIT;
+    END IF;
   END LOOP;
   SET enable_seqscan = on;
   FOR account IN SELECT id FROM accounts WHERE layout < next_layout AND id / 200 % shares = share LOOP

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -166,6 +167,7 @@ func (l *load) connect(ctx context.Context, to ledger) ([]lane, error) {
 func (l *load) run(ctx context.Context, lanes []lane, event func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	l.start = time.Now()
+	sayf("The load starts at %s.", l.start.Format(time.StampMilli))
 	l.until.Store(int64(figures.Forever))
 	if event != nil {
 		l.from = rewriteAt
@@ -178,14 +180,26 @@ func (l *load) run(ctx context.Context, lanes []lane, event func(context.Context
 	for i := range lanes {
 		group.Go(func() error { return l.serve(ctx, &lanes[i]) })
 	}
-	group.Go(func() error { return l.pace(ctx) })
-	return group.Wait()
+	var pacers errgroup.Group // one would be the limit at about 800,000 a second
+	lags := make([]figures.Histogram, len(sites))
+	for site := range sites {
+		pacers.Go(func() error { return l.pace(ctx, site, &lags[site]) })
+	}
+	err := pacers.Wait()
+	for _, queue := range l.queues {
+		close(queue)
+	}
+	for i := range lags {
+		l.lag.Merge(&lags[i])
+	}
+	return cmp.Or(group.Wait(), err)
 }
 
-// pace queues each command when it is due.
-func (l *load) pace(ctx context.Context) error {
-	for _, queue := range l.queues {
-		defer close(queue)
+// pace queues each command of one site's clients when it is due.
+func (l *load) pace(ctx context.Context, site int, lag *figures.Histogram) error {
+	var clients []int
+	for client := site; client < l.file.Clients; client += len(sites) {
+		clients = append(clients, client)
 	}
 	sleeper, err := clock.NewSleeper()
 	if err != nil {
@@ -193,13 +207,13 @@ func (l *load) pace(ctx context.Context) error {
 	}
 	defer sleeper.Close()
 	people := l.file.Population()
-	for next := range l.file.Commands() {
+	for next := range l.file.Commands(clients...) {
 		if int64(next.Due) > l.until.Load() {
 			break
 		}
 		c := commandOf(people, next)
 		sleeper.Sleep(c.due - time.Since(l.start))
-		l.lag.Add(time.Since(l.start) - c.due)
+		lag.Add(time.Since(l.start) - c.due)
 		select {
 		case l.queueOf(c) <- c:
 		case <-ctx.Done():

@@ -21,8 +21,9 @@ import (
 )
 
 type commands struct {
-	Run        comparison `cmd:"" default:"withargs" help:"Run the comparison. This is the default."`
-	EtcdMember etcdMember `cmd:"" hidden:""`
+	Run        comparison      `cmd:"" default:"withargs" help:"Run the comparison. This is the default."`
+	Workload   workloadCommand `cmd:"" help:"Print the comparison's traffic as a workload, for a drill of Rulebook on other machines."`
+	EtcdMember etcdMember      `cmd:"" hidden:""`
 }
 
 func main() {
@@ -49,6 +50,7 @@ type comparison struct {
 	Repeats  int           `default:"1" help:"Do it all this many times."`
 	Source   string        `help:"Build Rulebook from this checkout, such as an older release's."`
 	Dir      string        `help:"Keep the disks under this folder, and not the system's temporary one."`
+	Postgres []string      `placeholder:"HOST:PORT" help:"Start nothing, and use these seven members on other machines, the primary first. Run this at the primary's site."`
 }
 
 // A system is seven members, and the ways in which clients may use them.
@@ -112,7 +114,7 @@ func (c *comparison) measure(ctx context.Context, name string, s style, found *f
 
 func (c *comparison) findRate(ctx context.Context, members cluster, s style, label string, found *findings) error {
 	best, err := c.highest(s.guess, func(rate float64) (trial, error) {
-		t, err := members.try(ctx, s, c.traffic(rate, c.Trial))
+		t, err := members.try(ctx, s, traffic(c.Accounts, c.Trial, rate))
 		if err == nil {
 			sayf("%s: %v", label, t)
 		}
@@ -123,7 +125,7 @@ func (c *comparison) findRate(ctx context.Context, members cluster, s style, lab
 }
 
 func (c *comparison) timeRewrites(ctx context.Context, members cluster, s style, label string, found *findings) error {
-	rewrites, err := members.rewrite(ctx, s, c.traffic(c.Common, c.Rewrite))
+	rewrites, err := members.rewrite(ctx, s, traffic(c.Accounts, c.Rewrite, c.Common))
 	for _, r := range rewrites {
 		sayf("%s, %s: rewritten in %.1f s at %v", label, r.way, r.took.Seconds(), r.trial)
 		if rewriteAt+r.took > c.Rewrite {
@@ -135,12 +137,17 @@ func (c *comparison) timeRewrites(ctx context.Context, members cluster, s style,
 }
 
 // traffic is what every system is sent: nine charges to a top-up, half of them to a few busy accounts.
-func (c *comparison) traffic(rate float64, length time.Duration) *workload.File {
-	return &workload.File{
-		Name: "compare", Seed: 1, Accounts: c.Accounts, Clients: 1000, Duration: workload.Seconds(length.Seconds()),
-		Rate: []workload.Step{{PerSecond: rate}}, Mix: workload.Mix{Charge: 9, Topup: 1},
+// Each rate in turn lasts for the given time.
+func traffic(accounts int, each time.Duration, rates ...float64) *workload.File {
+	file := &workload.File{
+		Name: "compare", Seed: 1, Accounts: accounts, Clients: 1000, Mix: workload.Mix{Charge: 9, Topup: 1},
 		Keys: workload.Keys{Zipf: 0.99, ZipfShare: 0.5}, LowBalanceShare: 1.0 / emptyEvery,
 	}
+	for _, rate := range rates {
+		file.Rate = append(file.Rate, workload.Step{At: file.Duration, PerSecond: rate})
+		file.Duration += workload.Seconds(each.Seconds())
+	}
+	return file
 }
 
 func sayf(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }

@@ -25,7 +25,7 @@ import (
 var postgresStyles = []style{
 	{name: "unbatched", connections: 288, guess: 1500},
 	{name: "batched", connections: 24, batch: 2048, guess: 120_000, rewrites: true},
-	{name: "gateway", connections: 24, batch: 2048, gateway: true, guess: 240_000, rewrites: true},
+	{name: "gateway", connections: 24, batch: 8192, gateway: true, guess: 240_000, rewrites: true},
 }
 
 var (
@@ -44,6 +44,9 @@ type postgres struct {
 }
 
 func startPostgres(ctx context.Context, c *comparison) (cluster, error) {
+	if len(c.Postgres) > 0 {
+		return joinPostgres(ctx, c)
+	}
 	bin, err := rig.PostgresPrograms()
 	if err != nil {
 		return nil, err
@@ -103,10 +106,16 @@ func (p *postgres) fill(ctx context.Context) error {
 	}
 	// The log that this writes is recycled at the stop, so trials start on ready segments, as on a server long in use.
 	defer p.stop(syscall.SIGINT)
-	return p.exec(ctx, ledgerSQL,
+	return p.openAccounts(ctx)
+}
+
+// openAccounts replaces the schema that an earlier comparison left, and touches no other.
+func (p *postgres) openAccounts(ctx context.Context) error {
+	return p.exec(ctx, "DROP SCHEMA IF EXISTS compare CASCADE", "CREATE SCHEMA compare", ledgerSQL,
 		fmt.Sprintf(`INSERT INTO accounts SELECT i, 1, CASE WHEN i %% %d = 0 THEN 0 ELSE %d END, left(repeat(md5(i::text), 9), %d)
 			FROM generate_series(0, %d) i`, emptyEvery, openingBalance, profileBytes, p.accounts-1),
-		"ALTER TABLE accounts ADD PRIMARY KEY (id)", "VACUUM FREEZE ANALYZE accounts")
+		"ALTER TABLE accounts ADD PRIMARY KEY (id)", "VACUUM FREEZE ANALYZE accounts",
+		"ALTER TABLE accounts SET (fillfactor = 100)") // Or a page is pruned, and that is logged, after every update.
 }
 
 // replicate copies that disk to the standbys, and starts all seven.
@@ -123,7 +132,7 @@ func (p *postgres) replicate(ctx context.Context) error {
 	syscall.Sync()
 	err := p.serve(ctx, p.seats[0], "synchronous_standby_names=ANY 3 (*)")
 	for _, seat := range p.seats[1:] {
-		err = errors.Join(err, p.serve(ctx, seat, "primary_conninfo="+p.url(seat.Site)))
+		err = errors.Join(err, p.serve(ctx, seat, "primary_conninfo=postgres://postgres@"+p.leader[seat.Site]+"?sslmode=disable"))
 	}
 	if err != nil {
 		return err
@@ -142,12 +151,18 @@ func (p *postgres) awaitStandbys(ctx context.Context) error {
 	})
 }
 
-func (p *postgres) url(site string) string {
-	return "postgres://postgres@" + p.leader[site] + "/postgres?sslmode=disable"
+func (p *postgres) url(site string) string { return postgresURL(p.leader[site]) }
+
+func postgresURL(address string) string {
+	return "postgres://postgres@" + address + "/postgres?sslmode=disable&search_path=compare"
 }
 
 func (p *postgres) exec(ctx context.Context, statements ...string) error {
-	conn, err := pgx.Connect(ctx, p.url(home))
+	return execAt(ctx, p.leader[home], statements...)
+}
+
+func execAt(ctx context.Context, address string, statements ...string) error {
+	conn, err := pgx.Connect(ctx, postgresURL(address))
 	if err != nil {
 		return err
 	}
@@ -186,20 +201,30 @@ func (p *postgres) try(ctx context.Context, s style, file *workload.File) (trial
 	return drive(ctx, p, s, file, nil)
 }
 
-// rewrite tries one worker, which is gentle, and four, which are quick.
+// postgresRewrites go from the gentlest to the quickest.
+var postgresRewrites = []struct {
+	name    string
+	workers int
+	paced   bool
+}{{"UPDATE paced", 1, true}, {"UPDATE x1", 1, false}, {"UPDATE x4", 4, false}}
+
 func (p *postgres) rewrite(ctx context.Context, s style, file *workload.File) (all []rewrite, err error) {
-	for _, workers := range []int{1, 4} {
+	// A rewrite needs all the room in each page, so now they are pruned at every chance.
+	if err := p.exec(ctx, "ALTER TABLE accounts SET (fillfactor = 45)"); err != nil {
+		return nil, err
+	}
+	for _, way := range postgresRewrites {
 		if err := p.rest(ctx); err != nil {
 			return nil, err
 		}
 		p.layout++
-		r := rewrite{way: fmt.Sprintf("UPDATE x%d", workers)}
+		r := rewrite{way: way.name}
 		r.trial, err = drive(ctx, p, s, file, func(ctx context.Context) error {
 			defer func(began time.Time) { r.took = time.Since(began) }(time.Now())
 			var group errgroup.Group
-			for share := range workers {
+			for share := range way.workers {
 				group.Go(func() error {
-					return p.exec(ctx, fmt.Sprintf("CALL rewrite(%d, %d, %d, %d)", share, workers, p.accounts, p.layout))
+					return p.exec(ctx, fmt.Sprintf("CALL rewrite(%d, %d, %d, %d, %t)", share, way.workers, p.accounts, p.layout, way.paced))
 				})
 			}
 			return group.Wait()

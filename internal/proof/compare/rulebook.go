@@ -52,10 +52,12 @@ func (r rulebook) try(ctx context.Context, s style, file *workload.File) (trial,
 	return t, err
 }
 
+var rewriteEvents = []workload.Event{{At: workload.Seconds(rewriteAt.Seconds()), Upgrade: "v3"}}
+
 // rewrite is timed from the submission of v3, so it includes staging and compiling.
 // Only its p99 is that of the rewrite alone: the drill gives the rest for the whole load.
 func (r rulebook) rewrite(ctx context.Context, s style, file *workload.File) ([]rewrite, error) {
-	file.Events = []workload.Event{{At: workload.Seconds(rewriteAt.Seconds()), Upgrade: "v3"}}
+	file.Events = rewriteEvents
 	result, t, err := r.drill(ctx, s, file)
 	if err != nil {
 		return nil, err

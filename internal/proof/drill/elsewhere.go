@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type Checker struct {
 	Shares   int
 	// Floor, if it is set, takes the stations of the floor: one for each voter, and one for each share.
 	Floor net.Listener
+	// FloorCallers is how many of the shares have a station, if not all do.
+	FloorCallers int
 	// Drift is how far another machine's clock may gain or lose on this one's during the load.
 	Drift time.Duration
 	// Modules is a folder with a LABEL.wasm for each upgrade. If it is empty, they are built.
@@ -55,8 +58,9 @@ func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 	if c.Floor != nil {
 		defer c.Floor.Close()
 		d.gatherFloor = func(ctx context.Context) (*floor.Floor, error) {
-			d.sayf("Waiting at %s for the floor's stations: %d for voters, and %d for the load.", c.Floor.Addr(), len(d.direct.Replicas), c.Shares)
-			return floor.Gather(ctx, c.Floor, floor.Options{Voters: d.direct.Replicas, Callers: c.Shares})
+			callers := cmp.Or(c.FloorCallers, c.Shares)
+			d.sayf("Waiting at %s for the floor's stations: %d for voters, and %d for the load.", c.Floor.Addr(), len(d.direct.Replicas), callers)
+			return floor.Gather(ctx, c.Floor, floor.Options{Voters: d.direct.Replicas, Callers: callers})
 		}
 	}
 	var err error
@@ -77,7 +81,15 @@ func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 
 // gather is the source of a load that comes from so many processes. It hangs up on them when ctx ends.
 func (d *drill) gather(ctx context.Context, listener net.Listener, shares int, drift time.Duration) (func(context.Context) error, error) {
-	receiver, err := stream.Gather(ctx, listener, d.File, shares)
+	const quietFor, mostNamed = 10 * time.Second, 30
+	stopReminder := func() bool { return false }
+	receiver, err := stream.Gather(ctx, listener, d.File, shares, func(missing []int) {
+		stopReminder()
+		stopReminder = time.AfterFunc(quietFor, func() {
+			d.sayf("Still waiting for %d of the shares, starting with %v.", len(missing), missing[:min(len(missing), mostNamed)])
+		}).Stop
+	})
+	stopReminder()
 	if err != nil {
 		return nil, errors.Join(context.Cause(ctx), err)
 	}
@@ -114,7 +126,7 @@ func (c Checker) modules(ctx context.Context) (modules map[string][]byte, err er
 }
 
 // shareWindow is the most reads of final accounts that each of so many shares has unanswered.
-func shareWindow(shares int) int { return max(2*auditWindow/shares, 1) }
+func shareWindow(shares int) int { return 2 * auditWindow / min(shares, stream.MostReaders) }
 
 // Share is a process that runs some of a workload's clients for a Checker.
 type Share struct {
@@ -158,8 +170,10 @@ func (s Share) Run(ctx context.Context) error {
 		bulk.Start, bulk.Clock = sender.ExactStart, 0
 		bulk.Config.Timeout = 0 // a short one is only for the load
 	}
-	sender.Read = func(accounts iter.Seq[uint32], sink stream.Sink) error {
-		return bulk.Run(ctx, workload.Summaries(accounts), sink)
+	if s.Number < stream.MostReaders {
+		sender.Read = func(accounts iter.Seq[uint32], sink stream.Sink) error {
+			return bulk.Run(ctx, workload.Summaries(accounts), sink)
+		}
 	}
 	err = l.Run(ctx, bulk.Start, bulk.Clock, sender.Send)
 	l.Close()

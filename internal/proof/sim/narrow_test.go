@@ -12,7 +12,8 @@ import (
 )
 
 // narrowLink leaves a voter's link a share of the width that it has needed for a second. Its packets then queue, without bound.
-func (w *world) narrowLink(voter int, share float64) {
+// The link may begin with a break.
+func (w *world) narrowLink(voter int, share float64, broken time.Duration) {
 	var bytes float64
 	w.censor = func(p *replica.Packet) bool {
 		if p.From == voter {
@@ -21,7 +22,7 @@ func (w *world) narrowLink(voter int, share float64) {
 		return true
 	}
 	w.runFor(time.Second)
-	var freeAt time.Duration
+	freeAt := w.now + broken
 	w.censor = func(p *replica.Packet) bool {
 		if p.From != voter {
 			return true
@@ -52,7 +53,7 @@ func TestALeaderOnANarrowLinkSaysSoAndHandsOverForGood(t *testing.T) {
 				call.Body = body
 				door.boot.replica.Submit(call.Append(nil), func(machine.Receipt, error) {})
 			})
-			w.narrowLink(leader.voter, share)
+			w.narrowLink(leader.voter, share, 0)
 			moved := w.runUntil(2*time.Second, func() bool { return w.lastLeader != leader.voter })
 			alarmed := slices.ContainsFunc(leader.boot.replica.Status().Alarms, func(a string) bool { return strings.Contains(a, "too narrow") })
 			if narrow := share < 1; moved != narrow || alarmed != narrow {
@@ -81,6 +82,19 @@ func TestALinkIsNotBlamedForOtherTroubles(t *testing.T) {
 			stutter(w, length, slices.Concat(w.machines[1:leader.voter], w.machines[leader.voter+1:])...)
 		},
 		"a starved cluster": func(w *world, _ *host, length time.Duration) { stutter(w, length, w.machines[1:]...) },
+		"one break in a link that is wide enough to make up for it": func(w *world, leader *host, length time.Duration) {
+			w.narrowLink(leader.voter, 1.5, length)
+		},
+		"a network that grows slow for all but one voter": func(w *world, leader *host, length time.Duration) {
+			began, spared := w.now, leader.voter%7+1
+			w.censor = func(p *replica.Packet) bool {
+				if queued := *p; p.From != spared && p.To != spared {
+					w.after(min((w.now-began)/2, length)+w.distance(p.From, p.To), func() { w.deliver(queued) })
+					return false
+				}
+				return true
+			}
+		},
 		"one break in the link": func(w *world, leader *host, length time.Duration) {
 			w.partition(1<<leader.voter, false)
 			w.hold = true

@@ -206,6 +206,30 @@ func TestLosingABusyLeaderCostsLittle(t *testing.T) {
 	}
 }
 
+// Every voter stands still for half of the time. See journal/waits-that-nobody-had-explained.md.
+func TestStarvedVotersReplaceALostSitesLeaderInUnderASecond(t *testing.T) {
+	if t.Parallel(); known.Bug(t, `in telling \d+ a call waited for \d\.\d+s`) {
+		return
+	}
+	if testing.Short() {
+		t.Skip("it takes many tellings")
+	}
+	const lasts = 4 * time.Second
+	for seed := uint64(0); seed < 8 && !t.Failed(); seed++ {
+		underLoad(t, 7, seed, func(s *story) {
+			calls := s.load(1500 * time.Millisecond)
+			s.keepStopping(lasts, .5, s.noisySpell)
+			s.runFor(1200 * time.Millisecond)
+			s.do("part r1 r4 r7")
+			s.runFor(lasts)
+			elsewhere := slices.DeleteFunc(*calls, func(k *call) bool { return k.at.who.Site == s.machines[1].who.Site })
+			if gap := slices.Max(waitsOf(elsewhere)); gap >= time.Second {
+				t.Errorf("in telling %d a call waited for %v", seed, gap)
+			}
+		})
+	}
+}
+
 func TestHostsThatStallAreHidden(t *testing.T) {
 	t.Parallel()
 	const window = 5 * time.Second
@@ -262,12 +286,9 @@ func TestNoTakeoverIsNeedless(t *testing.T) {
 	}
 }
 
-// See journal/hiding-stalls.md.
+// See journal/full-cores.md.
 func TestFullCoresCauseNoTakeoverInAnyTelling(t *testing.T) {
-	if t.Parallel(); known.Bug(t, `telling \d+ had \d+ elections`) {
-		return
-	}
-	if testing.Short() {
+	if t.Parallel(); testing.Short() {
 		t.Skip("it takes many tellings")
 	}
 	for seed := uint64(0); seed < 40 && !t.Failed(); seed++ {
@@ -305,7 +326,7 @@ func TestAVoterThatExecutesNothingLosesItsClients(t *testing.T) {
 	})
 }
 
-// The leader's neighbours lack its last batches, so the heir deposes it and cannot win.
+// The leader's neighbours lack its last batches, so the heir deposes it and cannot win. It takes over 60 ms unless that leader campaigns at once.
 func TestAnHeirThatCannotWinIsSoonReplaced(t *testing.T) {
 	t.Parallel()
 	for seed := range tellingsOf(8) {
@@ -317,7 +338,7 @@ func TestAnHeirThatCannotWinIsSoonReplaced(t *testing.T) {
 			s.heal(line{})
 			s.runFor(700 * time.Millisecond)
 			gap, takeovers := slices.Max(waitsOf(*calls)), s.stats["takeover"]
-			if t.Log(gap); gap > 100*time.Millisecond || takeovers != 2 {
+			if t.Log(gap); gap > 55*time.Millisecond || takeovers != 2 {
 				t.Errorf("in telling %d a command waited for %v, through %d takeovers", seed, gap, takeovers)
 			}
 		})

@@ -15,7 +15,9 @@ type Peek struct {
 	Key []byte
 	// Sequences, unless it is nil, asks in place of a record which of these have begun, of the caller By.
 	Sequences []command.ID
-	By        string
+	// Claim, unless it is 0, asks in place of a record whether another than By has claimed that hash.
+	Claim uint64
+	By    string
 	// Show runs at most once, on the loop.
 	Show func(Stored)
 }
@@ -50,6 +52,10 @@ func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
 	for _, p := range peeks {
 		if p.Sequences != nil {
 			all = append(all, peeked{p, Stored{Index: m.Index(), Begun: begun(m, p)}})
+			continue
+		}
+		if p.Claim != 0 {
+			all = append(all, peeked{p, Stored{Index: m.Index(), Found: m.Contested(p.By, p.Claim)}})
 			continue
 		}
 		value, layout, found, err := m.PeekChecked(p.Key)

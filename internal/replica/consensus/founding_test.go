@@ -20,8 +20,8 @@ func TestTheLastEraTakesNoOverride(t *testing.T) {
 	if err := n.Vouch(true); err == nil {
 		t.Error("it was vouched for")
 	}
-	if n.BeginHistory("a test"); n.Term() != term || n.firstTerm != 0 {
-		t.Errorf("its term went from %d to %d, and it founds in %d", term, n.Term(), n.firstTerm)
+	if n.BeginHistory("a test"); n.Term() != term || n.campaign.term != 0 {
+		t.Errorf("its term went from %d to %d, and it founds in %d", term, n.Term(), n.campaign.term)
 	}
 }
 

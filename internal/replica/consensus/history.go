@@ -390,7 +390,7 @@ func (n *Node) startOver(term uint64) {
 	cfg.Boot, cfg.ReadLog = cfg.Rand.Uint64()|1, n.log.cached
 	cfg.Saved = Saved{
 		HardState: HardState{Term: term, Commit: n.hard.Commit}, Blank: cfg.Saved.Blank && n.Standing() != Proven, Doubt: n.Doubt(),
-		History: n.history.withNotes(n.notes), Rolls: n.rolls.pack(), Base: n.log.base, Terms: n.log.terms, Last: n.log.last, LeftWitness: n.LeftWitness(),
+		History: n.history.withNotes(n.vain.notes), Rolls: n.rolls.pack(), Base: n.log.base, Terms: n.log.terms, Last: n.log.last, LeftWitness: n.LeftWitness(),
 	}
 	if n.cfg.Saved.Witness != nil {
 		cfg.Saved.Witness = &Witness{}

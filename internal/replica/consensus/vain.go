@@ -18,52 +18,69 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A note is an era with one of these bits set. It is saved among the history's marks, as an era that no term can have,
-// so an earlier release keeps it and gives it no meaning.
-const (
-	drawnForAVouch Era = 1 << 62 // a vouch called for the era. A resolve is different, since it may have changed results
-	givenUp        Era = 1 << 63 // this voter drew the era, and left it with no batch
-)
+// vainEras is what a voter knows of the eras of which it has no batch.
+type vainEras struct {
+	notes      []eraNote // saved
+	cutShortIn uint64    // the latest term whose founder has said that it wrote no batch: see ownUp
+	unopposed  int       // ticks: see keepsEraFrom
+}
 
-type notes []Era
+// An eraNote is one fact about one era.
+type eraNote struct {
+	fact eraFact
+	era  Era
+}
+
+// An eraFact's value is the bit under which it is saved.
+type eraFact uint64
+
+const (
+	drawnForAVouch eraFact = 1 << 62 // a vouch called for the era. A resolve is different, since it may have changed results
+	givenUp        eraFact = 1 << 63 // this voter drew the era, and left it with no batch
+)
 
 // mostNotes bounds the notes, since each is in every save. A founder whose requests for votes are lost draws an era every few seconds.
 const mostNotes = 32
 
-// splitNotes takes the notes out of a history that was saved.
-func splitNotes(saved History) (h History, found notes) {
-	h, h.Marks = saved, nil
-	for _, m := range saved.Marks {
-		if m.Era >= drawnForAVouch {
-			found = append(found, m.Era)
-		} else {
-			h.Marks = append(h.Marks, m)
-		}
-	}
-	return h, found
-}
-
-func (h History) withNotes(all notes) History {
-	for _, note := range all {
-		h = h.with(Mark{note, 1})
+// withNotes returns a history as it is saved. Each note becomes the mark of an era that no term can have,
+// so an earlier release keeps it and gives it no meaning.
+func (h History) withNotes(notes []eraNote) History {
+	for _, note := range notes {
+		h = h.with(Mark{note.era | Era(note.fact), 1})
 	}
 	return h
 }
 
-func (n *Node) noted(kind Era) bool { return slices.Contains(n.notes, kind|EraOf(n.hard.Term)) }
+// splitNotes undoes withNotes.
+func splitNotes(saved History) (h History, notes []eraNote) {
+	h, h.Marks = saved, nil
+	for _, m := range saved.Marks {
+		if fact := eraFact(m.Era) & (drawnForAVouch | givenUp); fact != 0 {
+			notes = append(notes, eraNote{fact, m.Era &^ Era(fact)})
+		} else {
+			h.Marks = append(h.Marks, m)
+		}
+	}
+	return h, notes
+}
+
+func (n *Node) noted(fact eraFact) bool {
+	return slices.Contains(n.vain.notes, eraNote{fact, EraOf(n.hard.Term)})
+}
 
 // note saves a note. It drops those on the era of the last committed batch, and on earlier eras.
-func (n *Node) note(note Era) {
-	final := EraOf(n.log.position(n.hard.Commit).Term)
-	n.notes = append(slices.DeleteFunc(n.notes, func(old Era) bool { return old == note || old&^(drawnForAVouch|givenUp) <= final }), note)
-	n.notes = n.notes[max(len(n.notes)-mostNotes, 0):]
+func (n *Node) note(fact eraFact, era Era) {
+	note, final := eraNote{fact, era}, EraOf(n.log.position(n.hard.Commit).Term)
+	notes := slices.DeleteFunc(n.vain.notes, func(old eraNote) bool { return old == note || old.era <= final })
+	notes = append(notes, note)
+	n.vain.notes = notes[max(len(notes)-mostNotes, 0):]
 	n.save(Write{History: new(n.history)})
 }
 
 // noteGivingUp must be called before this voter leaves its era of its own accord.
 func (n *Node) noteGivingUp() {
 	if n.foundedInVain() {
-		n.note(givenUp | EraOf(n.hard.Term))
+		n.note(givenUp, EraOf(n.hard.Term))
 	}
 }
 
@@ -75,7 +92,7 @@ func (n *Node) filterNoting(p Packet) {
 	era := EraOf(p.Raft.GetTerm())
 	onlyVouched := p.Standing.onOperatorsWord() && era > EraOf(n.hard.Term) && !fromLeader(p.Raft) && n.hasNoEraToSpread()
 	if n.filter(p); onlyVouched && era == EraOf(n.hard.Term) {
-		n.note(drawnForAVouch | era)
+		n.note(drawnForAVouch, era)
 	}
 }
 
@@ -96,7 +113,7 @@ func (n *Node) vouchedInVain() bool {
 // that needs no override. Only the founder's own requests for votes go out at once.
 func (n *Node) keepsEraFrom(voter int, m *raftpb.Message) bool {
 	campaign := m.GetType() == raftpb.MsgVote && !OwnsUp(m)
-	return n.vouchedInVain() && !campaign && n.unopposed < outcastTicks && EraOf(n.peers[voter].term) < EraOf(n.hard.Term)
+	return n.vouchedInVain() && !campaign && n.vain.unopposed < outcastTicks && EraOf(n.peers[voter].term) < EraOf(n.hard.Term)
 }
 
 // listenForAMajority runs at every tick.
@@ -109,8 +126,8 @@ func (n *Node) listenForAMajority() {
 			}
 		}
 	}
-	if n.unopposed++; !unopposed {
-		n.unopposed = 0
+	if n.vain.unopposed++; !unopposed {
+		n.vain.unopposed = 0
 	}
 }
 

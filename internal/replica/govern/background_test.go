@@ -147,3 +147,48 @@ func TestAnOverloadedSweepEndsInTimeAndDoesNoMoreThanThatTakes(t *testing.T) {
 		}
 	}
 }
+
+// It was paused for an hour, or has run all along with records that are too costly.
+func TestASweepThatCanNoLongerEndInTimeGivesWayAgain(t *testing.T) {
+	const tick, lasts = 10 * time.Millisecond, 10 * time.Second
+	for from, to := range map[time.Duration]time.Duration{time.Hour: time.Hour + lasts, 0: promisedSweep + lasts} {
+		c := newScenario().Cluster
+		c.Size, c.Voters, c.Records = 1, c.Voters[:1], 24e6
+		c.Voters[0].Wait = time.Second
+		var plan Plan
+		for c.Sweeping = from; c.Sweeping < to; c.Sweeping += tick {
+			plan = Decide(plan, c)
+		}
+		if math.Round(plan.Sweep) != 100_000 {
+			t.Errorf("from %v on, it comes to do %.0f records a second", from, plan.Sweep)
+		}
+	}
+}
+
+// The voter can convert twice as many records as the schedule needs.
+func TestCallersDoNotPayForTheTimeThatASweepCouldNotRun(t *testing.T) {
+	const records, capacity, tick = 30e6, 250_000, 10 * time.Millisecond
+	for name, interrupt := range map[string]func(Plan, Cluster) Plan{
+		"a pause":   func(p Plan, c Cluster) Plan { c.Records, c.Swept, c.Sweeping = 0, 0, 0; return Decide(p, c) },
+		"an outage": func(p Plan, _ Cluster) Plan { return p },
+		"a restart": func(Plan, Cluster) Plan { return Plan{} },
+	} {
+		c := newScenario().Cluster
+		c.Size, c.Voters, c.Records = 1, c.Voters[:1], records
+		var plan Plan
+		var backlog, longest time.Duration
+		for ; c.Swept < 1; c.Sweeping += tick {
+			if c.Sweeping == 5*time.Second {
+				plan = interrupt(plan, c)
+				c.Sweeping += time.Minute
+			}
+			plan = Decide(plan, c)
+			c.Swept += plan.Sweep * tick.Seconds() / records
+			backlog = max(0, backlog+time.Duration(plan.Sweep/capacity*float64(tick))-tick)
+			c.Voters[0].Wait, c.Voters[0].Peak, longest = backlog, backlog, max(longest, backlog)
+		}
+		if longest > 50*time.Millisecond || c.Sweeping > promisedSweep {
+			t.Errorf("after %s of a minute, batches wait for %v, and the sweep takes %v", name, longest, c.Sweeping)
+		}
+	}
+}

@@ -23,13 +23,15 @@ const (
 	// Jitter is the lateness of a loop's ticks, leaving out the rareStalls worst of the last jitterTicks.
 	jitterTicks, rareStalls = 100, 3
 	// Cores can fill at once, as when every replica begins to compile. So the third worst of the last burstTicks counts too,
-	// unless the voter is wary, and expects stalls.
-	burstTicks = 20
+	// unless the voter expects stalls. Two that are plainlyLate may be the first sign, so the worst then counts, up to twice that.
+	burstTicks, plainlyLate = 20, 2 * usualJitter
 	// Timers alone cause usualJitter. Any more is allowed for jitterTimes over.
 	usualJitter, jitterTimes = 2 * time.Millisecond, 4
 
-	// With more allowance than this, a voter is not wary.
-	mostWaryAllowance = 3 * longStall
+	// A voter is not wary with more allowance than this, or if so many of the last jitterTicks were late. Its cores are then full.
+	mostWaryAllowance, mostLateTicks = 3 * longStall, jitterTicks / 5
+	// Cores that have just filled look like hosts that stall, until so long has passed. Meanwhile a wary voter keeps the leader's allowance.
+	newlyWary = jitterTicks * consensus.TickInterval
 	// A voter labours for labourFor after a batch has waited long to be executed. Such work fills its cores, and
 	// holds up its packets now and then. While that is so of nearly half the voters, the leader gets labourAllowance more.
 	labourFor, labourAllowance = 5 * time.Second, 100 * time.Millisecond
@@ -53,6 +55,7 @@ type Watch struct {
 	allowance      time.Duration // for that, on top of every limit
 	busyUntil      time.Duration
 	labouringUntil time.Duration
+	warySince      time.Duration
 	lastBatch      uint64
 	silences       silences
 	// These are the silences after which it acts. Unless it is wary, it waits for a long stall at least.
@@ -79,10 +82,12 @@ func (w *Watch) Tick() {
 	copy(w.lateness[1:], w.lateness[:])
 	w.lateness[0] = max(l.Gap()-consensus.TickInterval, 0)
 	strain := w.strain
-	if w.beacon == usualBeacon {
+	if w.beacon != 0 && !w.expectsStalls() {
 		burst := [burstTicks]time.Duration(w.lateness[:])
 		slices.Sort(burst[:])
-		strain = max(strain, burst[burstTicks-3])
+		if strain = max(strain, burst[burstTicks-3]); burst[burstTicks-2] > plainlyLate {
+			strain = max(strain, min(burst[burstTicks-1], 2*plainlyLate))
+		}
 	}
 	w.allowance = jitterTimes * max(strain-usualJitter, 0)
 }
@@ -111,12 +116,12 @@ func (w *Watch) Promise(own *Report, servedFor int) {
 			own.SawStall = own.SawStall.With(voter)
 		}
 	}
-	w.setLimits(own)
-	own.Beacon, own.Limit = w.beacon, cmp.Or(w.forLeader, w.LongStall())
+	w.setLimits(own, lateness[jitterTicks-1-mostLateTicks] > usualJitter)
+	own.Beacon, own.Limit = w.beacon, w.leadersLimit()
 }
 
 // setLimits goes by what most voters report.
-func (w *Watch) setLimits(own *Report) {
+func (w *Watch) setLimits(own *Report, oftenLate bool) {
 	r := w.roster
 	reports := append(make([]*Report, 0, 16), own)
 	for _, p := range r.InReach() {
@@ -136,11 +141,14 @@ func (w *Watch) setLimits(own *Report) {
 	overloaded := labouring >= max(r.Majority()-1, waryOf)
 	w.silences.fade(betweenReports)
 	w.strain = max(own.Jitter, usual((*Report).strain))
+	if !w.Wary() {
+		w.warySince = r.loop.Elapsed()
+	}
 	w.beacon, w.forLeader, w.forNeighbour = usualBeacon, 0, 0
 	switch {
 	case overloaded:
 		w.forLeader = w.LongStall() + labourAllowance
-	case stalled.Len() >= waryOf && w.allowance < mostWaryAllowance:
+	case stalled.Len() >= waryOf && w.allowance < mostWaryAllowance && !oftenLate:
 		least := shortestLimit + max(usual(func(r *Report) time.Duration { return r.Wait })-jitterTimes*usualJitter, 0)
 		w.beacon = waryBeacon
 		w.forLeader = max(w.silences.bestLimit(r.own.MajorityTrip(r.counted)+moveCost/2), least)
@@ -165,6 +173,17 @@ func (w *Watch) Beacon() time.Duration { return w.beacon }
 
 // Wary reports whether it expects stalls.
 func (w *Watch) Wary() bool { return w.beacon == waryBeacon }
+
+// expectsStalls reports whether it has been wary for long enough to know that its cores are not merely full.
+func (w *Watch) expectsStalls() bool { return w.Wary() && w.lookedAt >= w.warySince+newlyWary }
+
+// leadersLimit returns the silence after which it would replace the leader.
+func (w *Watch) leadersLimit() time.Duration {
+	if w.Wary() && !w.expectsStalls() {
+		return w.forLeader + w.allowance
+	}
+	return cmp.Or(w.forLeader, w.LongStall())
+}
 
 // MayGoOn reports whether a voter's silence may still be one of the stalls that have made this one wary.
 func (w *Watch) MayGoOn(voter int) bool {
@@ -281,7 +300,7 @@ func (w *Watch) limitsFor(voter int) (silent, long time.Duration) {
 		long += betweenReports
 	}
 	if silent = w.forNeighbour; voter == w.leader {
-		silent = w.forLeader
+		silent = w.leadersLimit()
 	}
 	if !w.Wary() || !w.promised(voter) || w.roster.peers[voter].Report.Beacon != waryBeacon {
 		silent = max(silent, long)

@@ -298,6 +298,28 @@ func TestAClientThatReadsNothingIsReadNoFurther(t *testing.T) {
 	})
 }
 
+// curl 7 reports a stream that is reset while it sends, and not the response before that.
+func TestABodyThatIsFarTooLongIsAnsweredAtItsEnd(t *testing.T) {
+	play(t, func(p *peer) {
+		p.open(1, "/count", false)
+		go func() {
+			for frame, sent := make([]byte, frameBytes), 0; sent < 50<<20; sent += frameBytes {
+				p.WriteData(1, false, frame)
+			}
+			p.WriteData(1, true, nil)
+			p.WritePing(false, [8]byte{})
+		}()
+		for answered, pinged := false, false; !answered || !pinged; {
+			frame, err := p.ReadFrame()
+			if err != nil || frame.Header().Type == http2.FrameRSTStream {
+				t.Fatalf("got %v, and %v", frame, err)
+			}
+			answered, pinged = answered || frame.Header().Type == http2.FrameData, pinged || frame.Header().Type == http2.FramePing
+		}
+		p.wantHeld(0, 0)
+	})
+}
+
 func TestEveryWaitEnds(t *testing.T) {
 	play(t, func(p *peer) {
 		p.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})

@@ -18,7 +18,8 @@ import (
 const mostUnwritten = 16 << 10
 
 // mostDropped is how much more is read of a body that is too long. Some clients, such as curl 7, see no response that comes while they send.
-const mostDropped = 16 << 20
+// RequestWithin ends the reading too.
+const mostDropped = 1 << 30
 
 var errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
 

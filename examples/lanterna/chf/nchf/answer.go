@@ -85,6 +85,9 @@ var ownFaults = map[string]string{
 	charging.NoFirst: "it is marked as a copy, and nothing shows whether the first has run",
 }
 
+const saidBefore = "said_before: this one charged nothing, because a request like it has run, and no identifier shows whether it is a copy. " +
+	"Give each event a chargingId or a messageReference, and number each report"
+
 // resultCodes are those of one entry.
 var resultCodes = [...]string{
 	charging.Unable:         "END_USER_SERVICE_REJECTED",
@@ -111,6 +114,9 @@ func (r *Request) ProblemOf(a *charging.Answer) *Problem {
 	}
 	if r.Kind == charging.Termination && r.sequence == 0 && a.Reason == "id_reused" { // All such releases of a session have one id.
 		return &Problem{Status: http.StatusNotFound, Cause: noContext, Detail: "the session has had another release, and this one charged nothing"}
+	}
+	if r.Once && a.Reason == "id_reused" {
+		return &Problem{Status: http.StatusBadRequest, Cause: chargingFailed, Detail: saidBefore}
 	}
 	p := refusals[a.Result]
 	if p.Detail = a.Reason; ownFaults[a.Reason] != "" {

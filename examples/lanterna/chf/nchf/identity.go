@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +29,8 @@ import (
 //     A copy with a later time would then be charged again. So one that is marked as a copy never runs: it gets the first answer, or is refused.
 //  6. The rules know a request that they have forgotten by its date, so all copies must have the same. Requests of rules 1 and 3 are dated by
 //     another time that they mention. If there is none, a marked update runs without a date, and a marked event or create never runs.
+//  7. Two events or creates may say the very same, unless they have a charging identifier or a message's reference. So may two reports
+//     that have neither a number nor a numbered container. Success for a repeat could then be for usage that nobody paid, so every repeat is refused.
 
 // near keeps a new request's age under the three minutes from which the rules may doubt it.
 const near = 2 * time.Minute
@@ -63,10 +66,12 @@ func (r *Request) identify(b *body, text []byte, stamp time.Time) {
 	for _, e := range r.entries {
 		charges, local = charges || e.Used.any, max(local, uint32(e.Used.last))
 	}
+	traced := false // The account must know its Mark too.
 	switch {
 	case r.Kind == charging.Initial || r.Kind == charging.Event:
 		s.session, s.created, r.OnlyCopy = hashOf(text), stamp.UnixMilli(), charges && b.Resent
-		if id := b.chargingID(); charges && id != "" {
+		id := b.chargingID()
+		if r.Once = id == "" && orZero(b.SMS).Reference == ""; charges && id != "" {
 			r.Mark = uint32(s.session)
 			s.session = charging.SessionNumber(cmp.Or(b.Consumer.Name, b.Consumer.FQDN, b.Consumer.IPv4, b.Consumer.IPv6) + ";" + id)
 			r.OnlyCopy = !r.dateSteadily(b, stamp) && b.Resent
@@ -79,12 +84,16 @@ func (r *Request) identify(b *body, text []byte, stamp time.Time) {
 			age += 1 + int64(local%999)
 		}
 		r.Number, r.Mark, r.OnlyCopy = numberAfter(age), uint32(hashOf(text)), charges && b.Resent
-		if charges { // The account remembers a request by its entries. This idle one tells it from another of the same number, once the receipt has gone.
-			r.Services = append(r.Services, charging.Service{Group: r.Services[0].Group, Part: 2<<32 + uint64(r.Mark)})
-		}
+		r.Once, traced = charges && local == 0, charges
 	default:
 		r.Mark = local - b.Number // Under a number that is used again, other containers are no copy.
 		r.Redated = !r.dateSteadily(b, stamp) && b.Resent
+	}
+	if r.Once {
+		r.Mark, traced = 1+rand.Uint32N(math.MaxUint32), r.Kind != charging.Event && len(r.Services) > 0
+	}
+	if traced { // The account remembers a request by its entries. This idle one tells it from another of the same number, once the receipt has gone.
+		r.Services = append(r.Services, charging.Service{Group: r.Services[0].Group, Part: 2<<32 + uint64(r.Mark)})
 	}
 	r.Session, r.Name = s.session, strconv.FormatUint(s.session, 16)+"-"+s.number+"-"+s.imsi
 }

@@ -72,6 +72,7 @@ type details struct {
 
 	MessageType string `json:"sMMessageType"`
 	Submitted   string `json:"submissionTime"`
+	Reference   string `json:"messageReference"`
 	Originator  struct {
 		SUPI string `json:"originatorSUPI"`
 		GPSI string `json:"originatorGPSI"`

@@ -132,6 +132,18 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 	}
 }
 
+func TestEveryForgeryOfASoundRecordIsCaught(t *testing.T) {
+	h := honest()
+	h.Statuses = []Status{{At: 26, Version: 1}}
+	h.Statuses[0].Digest.Value = "x"
+	if planted, missed := Forge(h); planted != len(forgeries) || missed != nil {
+		t.Errorf("of %d forgeries, the check missed %q", planted, missed)
+	}
+	if found := Check(h); found != nil {
+		t.Errorf("the forgeries spoilt the record itself: %v", found)
+	}
+}
+
 // fed adds to the honest history its feed, and an export from between the upgrade and the second charge.
 func fed() *History {
 	h := honest()

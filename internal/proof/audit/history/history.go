@@ -82,8 +82,12 @@ type Command struct {
 	Loose bool `json:",omitempty"`
 	// Guest is set if it is sent with an id from the first, so that it may not be resent by HTTP, whose ids differ.
 	Guest bool `json:",omitempty"`
-	// Foreign is set if it was sent under another name, so that ours cannot resend it.
+	// Foreign is set if it was sent under another name or an id that we do not know, so that we cannot resend it.
 	Foreign bool `json:",omitempty"`
+	// OwnID is set if the Go client chose its id, so that its answer does not say how long that is kept.
+	OwnID bool `json:",omitempty"`
+	// Untrusted is set if its caller was, so that its failure alone may end no probation.
+	Untrusted bool `json:",omitempty"`
 	// Probe is set if it asks whether a replica serves, so that it must not wait behind the load for one of our own connections.
 	Probe    bool `json:",omitempty"`
 	Attempts []Attempt

@@ -41,7 +41,7 @@ func (c *checker) receipts() {
 	for _, command := range c.Commands {
 		var first *Attempt
 		for _, a := range command.Attempts {
-			if a.Answer == nil || command.Loose || command.Reads() {
+			if a.Answer == nil || command.Loose || command.OwnID || command.Reads() {
 				continue
 			}
 			first = cmp.Or(first, &a)

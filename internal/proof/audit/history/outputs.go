@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"sort"
+	"time"
 )
 
 // Write is one line of the feed.
@@ -18,6 +19,7 @@ type Reading struct {
 	Via            string
 	After, Through uint64
 	Writes         []Write
+	Precision      time.Duration `json:",omitempty"` // to which its times are cut
 }
 
 // Record is an account as it is stored. Its money is multiplied by its layout.
@@ -105,7 +107,7 @@ func (c *checker) reading(r Reading, want []execution) {
 			c.fail("feed", "%s, from %d to %d, lacks index %d, token %d", r.Via, r.After, r.Through, want[i].answer.Index, want[i].Args.Token)
 		case i == len(want) || want[i].answer.Index > r.Writes[i].Index:
 			c.fail("feed", "%s, from %d to %d, has a write that did not run there: %+v", r.Via, r.After, r.Through, r.Writes[i])
-		case !want[i].fedAs(r.Writes[i]):
+		case !want[i].fedAs(r.Writes[i], r.Precision):
 			c.fail("feed", "%s has %+v for %s %+v, which was answered %+v", r.Via, r.Writes[i], want[i].Method, want[i].Args, want[i].answer)
 		default:
 			continue
@@ -114,7 +116,8 @@ func (c *checker) reading(r Reading, want []execution) {
 	}
 }
 
-func (e execution) fedAs(w Write) bool {
+func (e execution) fedAs(w Write, precision time.Duration) bool {
+	e.answer.Time -= e.answer.Time % max(int64(precision), 1)
 	touched := len(w.Keys) > 0 && w.Keys[0] == e.Args.Account && (e.Method != "transfer" || slices.Contains(w.Keys, e.Args.To))
 	return touched && w.Answer == e.answer && w.Method == e.Method && w.Args == e.Args && (e.Caller == "" || w.Caller == e.Caller)
 }

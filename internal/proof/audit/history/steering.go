@@ -29,7 +29,7 @@ func (c *checker) trials(ran []execution) map[uint32]trial {
 	for _, e := range ran {
 		v := c.versionAt(e.answer.Index)
 		t := trials[v.Number]
-		if t.fatal != 0 || t.calls == v.Window {
+		if t.fatal != 0 || t.calls == v.Window || e.Untrusted {
 			continue
 		}
 		t.calls++

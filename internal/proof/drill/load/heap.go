@@ -2,6 +2,8 @@ package load
 
 import (
 	"runtime"
+	"runtime/debug"
+	"sync"
 
 	"example.com/rulebook/internal/proof/drill/workload"
 )
@@ -21,5 +23,29 @@ func PrepareHeap(file *workload.File, shares int, limit int64) (release func()) 
 	preferHugePages(forClients)
 	clear(forClients) // so that no huge page is first touched during the load
 	runtime.GC()      // after which the heap grows into those addresses
-	return func() { runtime.KeepAlive(ballast) }
+	resume := collectOnlyWhenFull()
+	return func() {
+		resume()
+		runtime.KeepAlive(ballast)
+	}
+}
+
+// collectOnlyWhenFull puts off the next collection until the heap has reached its goal, or resume is called.
+// The runtime would otherwise start one two minutes after the last, which in a large drill is in mid-rewrite.
+// Only switching the collector off prevents that, so a limit on memory stands in for the goal.
+func collectOnlyWhenFull() (resume func()) {
+	var now runtime.MemStats
+	runtime.ReadMemStats(&now)
+	percent := debug.SetGCPercent(-1)
+	if percent < 0 {
+		return func() {}
+	}
+	limit := debug.SetMemoryLimit(-1)
+	debug.SetMemoryLimit(min(limit, int64(now.Sys-now.HeapReleased)+int64(now.NextGC)-int64(now.HeapAlloc)))
+	resume = sync.OnceFunc(func() {
+		debug.SetGCPercent(percent)
+		debug.SetMemoryLimit(limit)
+	})
+	runtime.AddCleanup(new(*byte), func(struct{}) { resume() }, struct{}{}) // runs after that collection
+	return resume
 }

@@ -3,7 +3,7 @@
 // A load process says which share of which workload it runs, is told when to
 // start, and then sends blocks of history until it is done. That time is relative,
 // so no wall clock matters: a load's start is late by at most the round trip in which
-// it was told and answered. Afterwards the shares read the final accounts. The checker
+// it was told and answered. Afterwards the first few shares read the final accounts. The checker
 // deals them out in short stretches as the answers come, so a faster machine reads more.
 package stream
 
@@ -31,6 +31,9 @@ const (
 	redialEvery      = 500 * time.Millisecond
 	stretchLength    = 2048
 )
+
+// MostReaders is how many shares read the final accounts. Each connects to every voter, and hundreds would swamp them.
+const MostReaders = 16
 
 type hello struct {
 	Share, Shares int
@@ -170,26 +173,34 @@ func (s *Sender) Close(complete bool) error {
 // Receiver is the checker's end.
 type Receiver struct{ shares []*connection }
 
-// Gather waits until every share of the load has joined, and closes the listener.
-func Gather(ctx context.Context, listener net.Listener, file *workload.File, shares int) (*Receiver, error) {
+// Gather waits until every share of the load has joined, and closes the listener. Before each wait it reports those that are missing.
+func Gather(ctx context.Context, listener net.Listener, file *workload.File, shares int, awaiting func(missing []int)) (*Receiver, error) {
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	r := &Receiver{shares: make([]*connection, shares)}
-	for joined := 0; joined < shares; {
+	for missing := r.missing(); len(missing) > 0; missing = r.missing() {
+		awaiting(missing)
 		conn, err := listener.Accept()
 		if err != nil {
 			r.Close()
-			return nil, fmt.Errorf("only %d of %d shares of the load have joined: %w", joined, shares, err)
+			return nil, fmt.Errorf("only %d of %d shares of the load have joined: %w", shares-len(missing), shares, err)
 		}
 		c := wrap(conn)
 		if err := r.admit(c, file); err != nil {
 			c.out.Encode(welcome{Refusal: err.Error()})
 			c.Close()
-			continue
 		}
-		joined++
 	}
 	return r, nil
+}
+
+func (r *Receiver) missing() (shares []int) {
+	for share, c := range r.shares {
+		if c == nil {
+			shares = append(shares, share)
+		}
+	}
+	return shares
 }
 
 func (r *Receiver) admit(c *connection, file *workload.File) error {
@@ -233,13 +244,13 @@ func (r *Receiver) Receive(ctx context.Context, start time.Time, sink Sink) ([]t
 	return late, group.Wait()
 }
 
-// Read has the shares read the accounts in [from, to), and hands on their blocks.
+// Read has the first shares read the accounts in [from, to), and hands on their blocks.
 // The window is the most reads that a share has unanswered.
 func (r *Receiver) Read(ctx context.Context, from, to uint32, window int, sink Sink) error {
 	defer context.AfterFunc(ctx, r.Close)()
 	var dealt atomic.Uint32
 	var group errgroup.Group
-	for share, c := range r.shares {
+	for share, c := range r.shares[:min(len(r.shares), MostReaders)] {
 		owed, more := 0, true
 		// A share is kept well ahead of its window, since its answers come in whole blocks.
 		deal := func() (err error) {
