@@ -113,7 +113,20 @@ func (s *Server) gateStream(service any, stream grpc.ServerStream, info *grpc.St
 	if refusal := s.permit(connOf(stream.Context()), rpcNeed(info.FullMethod), info.FullMethod); refusal != nil {
 		return grpcError(refusal)
 	}
+	if strings.HasPrefix(info.FullMethod, "/grpc.reflection.") {
+		stream = pacedStream{stream}
+	}
 	return next(service, stream)
+}
+
+// A pacedStream pays for each message as for a request.
+type pacedStream struct{ grpc.ServerStream }
+
+func (p pacedStream) RecvMsg(message any) error {
+	if err := p.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	return grpcError(connOf(p.Context()).pace.awaitTurn(p.Context(), requestCost))
 }
 
 func (s *Server) gateHTTP(next http.Handler) http.Handler {

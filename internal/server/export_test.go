@@ -32,7 +32,7 @@ func (h *HeldTolls) Overdrawn() bool { return h.spend(0, 0) >= mostOwed }
 
 // EarnBy sets the clock by which a name earns its requests. It must not have connected yet.
 func (s *Server) EarnBy(name string, now func() time.Time) {
-	s.paces.Store(name, pace{serving: &purse{now: now}, reading: &purse{now: time.Now}})
+	s.paces.Store(name, pace{serving: &purse{now: now}, reading: &purse{now: time.Now}, errands: newErrands()})
 }
 
 // BudgetHeld returns the bytes that all connections hold.
@@ -53,4 +53,13 @@ func (s *Server) RPCs() map[string][]string {
 		}
 	}
 	return methods
+}
+
+// PingWaits reports whether one of a name's waits for a place.
+func (s *Server) PingWaits(name string) bool {
+	p, _ := s.paces.Load(name)
+	e := p.(pace).errands
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.nextPing != nil && len(e.places) == errandPlaces
 }

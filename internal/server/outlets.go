@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strconv"
+	"time"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
@@ -65,6 +66,9 @@ func (s *service) outlet(ctx context.Context, r *api.OutletRequest) (*api.Outlet
 		return &api.OutletReply{Found: true}, nil
 	}
 	if refusal := s.mayChange(); refusal != nil {
+		return nil, refusal
+	}
+	if refusal := connOf(ctx).pace.awaitTurn(ctx, time.Duration(catalog.OutletBytes())*outletCost); refusal != nil {
 		return nil, refusal
 	}
 	receipt, refusal := s.order(ctx, (&command.Command{By: o.By, Body: command.NoteOutlet{Outlet: o}}).Append(nil))

@@ -11,7 +11,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 )
 
-// The governor limits only what goes through the log. Everything else that a client can ask for takes processor
+// The governor limits only calls. Everything else that a client can ask for takes processor
 // time too, which the replica's loop then lacks. So each name may ask only at some pace. Requests beyond it are refused,
 // since a queue would fill with those whose senders have given up. A flood of refusals or frames is read slowly.
 
@@ -22,6 +22,9 @@ const (
 	requestCost = 500 * time.Microsecond // a request that is no call, or a call that is refused for good
 	surveyCost  = 5 * time.Millisecond   // one that asks other replicas, searches the latest writes, or writes a long document
 	sheetCost   = 50 * time.Millisecond  // one that writes out a sheet
+	// These are many times what the executor spends, since it is one goroutine for all names.
+	sequenceCost = time.Microsecond      // each sequence that a request looks up
+	outletCost   = 200 * time.Nanosecond // for a note, each byte of all the notes, which every replica hashes again
 	// mostSaved is what a name that has been quiet may spend at once. A debt beyond mostOwed is forgiven.
 	mostSaved, mostOwed = time.Second, time.Second
 	// longestTurn is how long a request may wait for its turn.
@@ -52,6 +55,7 @@ func costOf(path string) time.Duration {
 type pace struct {
 	serving, reading, tolls *purse
 	slice                   *timeSlice
+	errands                 *errands
 }
 
 // paceOf sets no limit for voters and operators, who can do worse.
@@ -59,7 +63,10 @@ func (s *Server) paceOf(m cluster.Member) pace {
 	if m.Role == cluster.Voter || m.Role == cluster.Operator {
 		return pace{}
 	}
-	p, _ := s.paces.LoadOrStore(m.Name, pace{&purse{now: time.Now}, &purse{now: time.Now}, &purse{now: time.Now, overdraft: overdraft}, new(timeSlice)})
+	p, _ := s.paces.LoadOrStore(m.Name, pace{
+		serving: &purse{now: time.Now}, reading: &purse{now: time.Now}, tolls: &purse{now: time.Now, overdraft: overdraft},
+		slice: new(timeSlice), errands: newErrands(),
+	})
 	return p.(pace)
 }
 
@@ -94,12 +101,12 @@ func (p *purse) pay(ctx context.Context, cost time.Duration) bool {
 	return wait(ctx, p.spend(cost, mostOwed))
 }
 
-// awaitTurn returns nil once a request may be served.
+// awaitTurn returns nil once a request may be served. None costs more than a quiet name can pay.
 func (p pace) awaitTurn(ctx context.Context, cost time.Duration) *api.Refusal {
 	if cost == 0 {
 		return nil
 	}
-	if debt := p.serving.spend(cost, longestTurn); debt > longestTurn || wait(ctx, debt) && ctx.Err() != nil {
+	if debt := p.serving.spend(min(cost, mostSaved), longestTurn); debt > longestTurn || wait(ctx, debt) && ctx.Err() != nil {
 		return tooOften
 	}
 	return nil

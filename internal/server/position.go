@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"time"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
@@ -10,9 +11,17 @@ import (
 	"example.com/rulebook/internal/machine/kept"
 )
 
+const idBytes = len(command.ID{})
+
 func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*api.PositionReply, error) {
 	if from := connOf(ctx); request.Claim > 1 && len(from.grant.Methods) == 0 { // a claim takes room among the receipts
 		return nil, grpcError(refuse(api.CodeForbidden, "%s may not run a file of calls: its credentials may %v", from.member.Name, from.grant))
+	}
+	if len(request.Others)%idBytes != 0 || len(request.Others)/idBytes > api.MaxSequences {
+		return nil, grpcError(refuse(api.CodeBadRequest, "others holds at most %d ids, of %d bytes each", api.MaxSequences, idBytes))
+	}
+	if refusal := connOf(ctx).pace.awaitTurn(ctx, time.Duration(len(request.Others)/idBytes)*sequenceCost); refusal != nil {
+		return nil, grpcError(refusal)
 	}
 	ping := command.Command{Sequence: max(request.Claim, 1), By: connOf(ctx).member.Name, Body: command.Ping{}}
 	if refusal := identify(&ping, &api.Command{Id: request.Id, Deadline: s.backend.Now().Add(api.DefaultLife).UnixNano()}); refusal != nil {
@@ -42,25 +51,17 @@ func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*
 
 // contested must follow the claim, so that of two rivals at least one sees the other.
 func (s *service) contested(ctx context.Context, caller string, hash uint64) (bool, *api.Refusal) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
-	found, err := s.backend.Contested(ctx, caller, hash)
+	found, err := peek(ctx, func(ctx context.Context) (bool, error) { return s.backend.Contested(ctx, caller, hash) })
 	return found, notLookedUp(err)
 }
 
 // begun must follow a ping, so that it misses no sequence that had begun before it was asked.
 func (s *service) begun(ctx context.Context, caller string, others []byte) ([]uint32, *api.Refusal) {
-	const idBytes = len(command.ID{})
-	if len(others)%idBytes != 0 || len(others)/idBytes > api.MaxSequences {
-		return nil, refuse(api.CodeBadRequest, "others holds at most %d ids, of %d bytes each", api.MaxSequences, idBytes)
-	}
 	var ids []command.ID
 	for id := range slices.Chunk(others, idBytes) {
 		ids = append(ids, command.ID(id))
 	}
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
-	places, err := s.backend.Begun(ctx, caller, ids)
+	places, err := peek(ctx, func(ctx context.Context) ([]uint32, error) { return s.backend.Begun(ctx, caller, ids) })
 	return places, notLookedUp(err)
 }
 

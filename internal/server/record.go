@@ -48,7 +48,7 @@ func (s *Server) getRecord(r *http.Request) (any, *api.Refusal) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
 	defer cancel()
-	stored, err := s.backend.Peek(ctx, []byte(key))
+	stored, err := peek(ctx, func(ctx context.Context) (apply.Stored, error) { return s.backend.Peek(ctx, []byte(key)) })
 	if err != nil {
 		return nil, &api.Refusal{Code: api.CodeTimeout, Message: "the record could not be read: " + err.Error(), Retryable: true}
 	}

@@ -7,7 +7,6 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/settings"
@@ -84,12 +83,6 @@ func (s *Server) mayUseLog(from *conn) bool {
 	return now >= next && s.pingAt.CompareAndSwap(next, now+int64(pingsOnFullDisks))
 }
 
-// A sharedPing is ordered once for all who came before that.
-type sharedPing struct {
-	done    chan struct{}
-	refusal *api.Refusal
-}
-
 // pingInTurn is ping for a reader, who needs no other room. On full disks it waits for a shared one, since callers that poll may take every ping of mayUseLog.
 func (s *Server) pingInTurn(ctx context.Context) *api.Refusal {
 	if _, _, refusal := s.ping(ctx); refusal.GetCode() != protocol.DiskFull {
@@ -98,24 +91,14 @@ func (s *Server) pingInTurn(ctx context.Context) *api.Refusal {
 	p := s.sharedPing.Load()
 	for ; p == nil; p = s.sharedPing.Load() {
 		if s.sharedPing.CompareAndSwap(nil, &sharedPing{done: make(chan struct{})}) {
-			time.AfterFunc(pingsOnFullDisks, s.orderSharedPing)
+			time.AfterFunc(pingsOnFullDisks, func() { s.sharedPing.Swap(nil).order(s.backend, func() {}) })
 		}
 	}
 	select {
 	case <-p.done:
-		return p.refusal
+		return toRetry(p.refusal)
 	case <-ctx.Done():
 	case <-time.After(answerWithin):
 	}
 	return disksFull()
-}
-
-func (s *Server) orderSharedPing() {
-	p := s.sharedPing.Swap(nil)
-	s.backend.Submit(command.Encode(command.Ping{}), func(r machine.Receipt, err error) {
-		if refusal := refusalOf(&r, err); refusal != nil {
-			p.refusal = &api.Refusal{Code: refusal.Code, Message: refusal.Message, Retryable: true}
-		}
-		close(p.done)
-	})
 }

@@ -109,6 +109,14 @@ func (s *Settings) Outlets(kind OutletKind, place string) (found []Outlet) {
 	return found
 }
 
+// OutletBytes returns about how much each note has to hash.
+func (s *Settings) OutletBytes() (bytes int) {
+	for _, o := range s.outlets {
+		bytes += len(o.Place) + len(o.Note) + len(o.By)
+	}
+	return bytes
+}
+
 // WithOutlet notes an outlet, in place of those that it outdates. It reports whether one of those was an archive.
 func (s Settings) WithOutlet(o Outlet) (_ Settings, replacedArchive bool, _ error) {
 	if !release.Outlets.At(s.Level) {

@@ -10,7 +10,7 @@ import (
 )
 
 // Peek is a request to see a record as it is stored, without running any rules. The record is read
-// at the end of each turn, and shown with the first of those batches that a majority attests.
+// at the end of a turn, and shown once a majority attests that batch. It is read again only if the batch is undone.
 type Peek struct {
 	Key []byte
 	// Sequences, unless it is nil, asks in place of a record which of these have begun, of the caller By.
@@ -46,6 +46,22 @@ func (a *Applier) Peek(p *Peek) { a.peeks = append(slices.Clip(a.peeks), p) }
 // Forget gives up a peek. The list is replaced and not changed, since a job may share it.
 func (a *Applier) Forget(p *Peek) {
 	a.peeks = slices.DeleteFunc(slices.Clone(a.peeks), func(other *Peek) bool { return other == p })
+}
+
+// unreadPeeks returns those that no batch will show.
+func (a *Applier) unreadPeeks() []*Peek {
+	if len(a.peeks) == 0 {
+		return nil
+	}
+	read := map[*Peek]bool{}
+	for i := 1; i < len(a.batches); i++ {
+		if b := &a.batches[i]; b.Command >= a.shown.Command {
+			for _, p := range b.peeked {
+				read[p.Peek] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(a.peeks), func(p *Peek) bool { return read[p] })
 }
 
 func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
