@@ -12,8 +12,14 @@
 //	              at level 5, snapshots in a probation whose shadow is behind, and in a job that has been repaired
 //	probations/, rewrite/
 //	              at level 5, the disks of two more clusters, with a backup at each stage of a probation
+//	probation.backup, inconclusive.backup
+//	              at level 6, snapshots in a probation that will pass, and in one that a single caller has made inconclusive
+//	begun/        from level 6 on, the disk and a backup of a cluster that began at that level, with an import, and has had 66 voters
 //
-// The commit of release 1.4.0 wrote those last two. The rest of level 5 is from 13 commits before it, and that release replays it alike.
+// Two things of level 6 are held by other tests. A snapshot gets a lexicon only beyond 16 MiB, so package storage holds that form.
+// Real voters seldom withdraw their votes just as a schedule falls due, so package machine holds what happens then.
+//
+// The commit of release 1.4.0 wrote probations/ and rewrite/. The rest of level 5 is from 13 commits before it, and that release replays it alike.
 // The archives of the earlier levels are in cmd/rulebook/testdata/stored.
 //
 // The tests fail if this binary reads, runs, hashes or writes any of it in another way. The cure is never to

@@ -34,7 +34,7 @@ import (
 var record = flag.Int("record", 0, "record the fixtures of this level, which must have none")
 
 // released is the highest level that a release has, and so the highest with fixtures.
-const released = 5
+const released = 6
 
 func TestMain(m *testing.M) { story.Main(m) }
 
@@ -50,6 +50,7 @@ func TestReleasedLevelsAreUnchanged(t *testing.T) {
 // Digests show that the bytes are read as they were written. These show that they still mean the same to a user.
 func TestTheCommandsReadLevel4(t *testing.T) { stored(4).runScript(t, "reading") }
 func TestTheCommandsReadLevel5(t *testing.T) { stored(5).runScript(t, "reading") }
+func TestTheCommandsReadLevel6(t *testing.T) { stored(6).runScript(t, "reading") }
 
 func TestRepairsOfLevel4ReplayAsTheyRan(t *testing.T) { stored(4).runScript(t, "reading-repairs") }
 
@@ -75,7 +76,15 @@ func check(t *testing.T, err error) {
 func (f fixtures) record(t *testing.T) {
 	f.recordLog(t, "level")
 	check(t, os.WriteFile(f.path("packets.txt"), []byte(packets(t, f.level)), 0o644))
+	if f.level >= firstBegun {
+		f.begun().recordLog(t, "begun")
+	}
 }
+
+// firstBegun is the first level whose fixtures include a cluster that began there.
+const firstBegun = 6
+
+func (f fixtures) begun() fixtures { return fixtures{f.level, f.path("begun")} }
 
 // recordLog runs a script on a real cluster, which leaves its files in $FIXTURES.
 func (f fixtures) recordLog(t *testing.T, script string) {
@@ -89,6 +98,12 @@ func (f fixtures) recordLog(t *testing.T, script string) {
 func (f fixtures) verify(t *testing.T) {
 	f.compare(t, "digests.txt", f.replay(t))
 	f.compare(t, "packets.txt", packets(t, f.level))
+	if f.level >= firstBegun {
+		f.begun().compare(t, "digests.txt", f.begun().replay(t))
+	}
+	if f.level >= firstBegun && !testing.Short() { // each backup compiles its modules again
+		f.resumeBackups(t)
+	}
 }
 
 // runScript runs testdata/NAME-LEVEL.txtar.
