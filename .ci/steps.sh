@@ -40,6 +40,7 @@ step() {
 		grep -v '\[no test files\]$' "$log" || true
 		printf '%-6s %-28s %7d %7d %11d\n' "$verdict" "$name" "$began" "$wall" $((user + system)) | tee -a "$work/steps"
 		[[ $verdict == ok ]] || gist "$name" "$log" >>"$work/failures"
+		[[ $verdict == ok ]] || trace "$name" "$log" >>"$work/traces"
 	} 3>"$work/lock"
 }
 
@@ -48,6 +49,13 @@ gist() {
 	echo "=== $1 failed:"
 	{ grep -m1 -A60 -E -e '--- FAIL|^panic:|^fatal error:|DATA RACE' "$2" || tail -n 20 "$2"; } | cut -c1-200
 	grep -E 'FAIL: |^FAIL.' "$2" | head -n 10 | cut -c1-200
+}
+
+# trace NAME LOG prints the first panic, fatal error or data race in a step's output, of a test or of a program that it started.
+trace() {
+	local found
+	found=$(grep -m1 -A50 -E '^\s*(panic: |fatal error: |WARNING: DATA RACE|unexpected fault |SIG[A-Z]+: )' "$2") || return 0
+	printf '=== %s crashed:\n%s\n' "$1" "$found" | cut -c1-200
 }
 
 # ran_no_test says whether a log is of a go test whose pattern matched nothing.
@@ -59,7 +67,7 @@ report() {
 	printf '\n%-6s %-28s %7s %7s %11s\n' '' step 'began s' 'took s' 'processor s'
 	sort -k3,3n "$work/steps"
 	if grep -q ^FAILED "$work/steps"; then
-		cat "$work/failures"
+		cat "$work/failures" "$work/traces"
 		echo "FAILED, after $SECONDS s"
 		return 1
 	fi

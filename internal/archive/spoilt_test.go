@@ -27,6 +27,7 @@ func TestADamagedLastSegmentIsAnAlarmAndBringsASnapshot(t *testing.T) {
 		must(t, s.save(ctx))
 		must(t, k.advance(ctx, a.archive, s.tail.Number))
 	}
+	a.troubled(shipping, nil) // as the shipper's loop does after a save, however slow
 	if trouble := a.report().Trouble; !strings.Contains(trouble, segmentName(last)+" is damaged") {
 		t.Errorf("its trouble is %q", trouble)
 	}

@@ -88,7 +88,7 @@ func (s *supervisor) keep(ctx context.Context, file cluster.File, name string) e
 		}
 		log := s.dir.join(name, logName)
 		if !s.ready.Load() {
-			return fmt.Errorf("replica %s did not start (%w). The end of %s:\n%s", name, err, log, lastLine(log))
+			return fmt.Errorf("replica %s did not start (%w). The end of %s:\n%s", name, err, log, lastWords(log))
 		}
 		s.out.say("replica %s ended (%v), and restarts in %v; its log is %s", name, err, s.restartAfter, log)
 		if pause(ctx, s.restartAfter) != nil {
@@ -185,8 +185,15 @@ func (s *supervisor) announce(ctx context.Context) error {
 	return err
 }
 
-func lastLine(path string) string {
+// lastWords returns the last line of a log, or all of the trace that ends it.
+func lastWords(path string) string {
 	data, _ := os.ReadFile(path) // without a log, the error before it must do
-	text := strings.TrimSpace(string(data))
+	text := "\n" + strings.TrimSpace(string(data))
+	logged := strings.LastIndex(text, "\ntime=")
+	for _, start := range []string{"\npanic: ", "\nfatal error: "} {
+		if at := strings.LastIndex(text, start); at > logged {
+			return text[at+1:]
+		}
+	}
 	return text[strings.LastIndexByte(text, '\n')+1:]
 }

@@ -66,7 +66,7 @@ func (r *voting) hearSuspicion(p Packet) {
 // loseSite notes that the leader's whole site is silent, which shows even while the log is idle.
 func (r *voting) loseSite(leader int) {
 	if r.raft.LostSite(leader); r.loop.Slack() == 0 {
-		r.takeover.siteLostAt = r.loop.Elapsed()
+		r.takeover.leader, r.takeover.siteLostAt = leader, r.loop.Elapsed()
 	}
 }
 

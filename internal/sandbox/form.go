@@ -2,8 +2,10 @@ package sandbox
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -25,6 +27,20 @@ var keptCode wazero.CompilationCache
 // It is for the start of tests: see internal/proof/cache.
 func KeepCode(cache wazero.CompilationCache) { keptCode = cache }
 
+// compiling has a lock for the hash of each module that has gone through keptCode.
+var compiling sync.Map
+
+// compile takes turns if runtimes share a cache. wazero shows the others a module from its files before that is complete.
+func (f *form) compile(ctx context.Context, wasm []byte) (err error) {
+	if keptCode != nil {
+		turn, _ := compiling.LoadOrStore(sha256.Sum256(wasm), new(sync.Mutex))
+		turn.(*sync.Mutex).Lock()
+		defer turn.(*sync.Mutex).Unlock()
+	}
+	f.compiled, err = f.runtime.CompileModule(ctx, wasm)
+	return err
+}
+
 func newForm(wasm []byte, imports []meter.Import, serve convention, o Options) (_ *form, err error) {
 	defer survive("compiler", &err)
 	config := wazero.NewRuntimeConfig()
@@ -39,7 +55,7 @@ func newForm(wasm []byte, imports []meter.Import, serve convention, o Options) (
 		ctx = experimental.WithFunctionListenerFactory(ctx, follower{})
 	}
 	f := &form{runtime: wazero.NewRuntimeWithConfig(ctx, config.WithDebugInfoEnabled(false).WithCompilationCache(keptCode))}
-	if f.compiled, err = f.runtime.CompileModule(ctx, wasm); err == nil {
+	if err = f.compile(ctx, wasm); err == nil {
 		err = f.link(ctx, imports, serve)
 	}
 	if err != nil {

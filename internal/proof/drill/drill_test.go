@@ -80,7 +80,11 @@ func startElsewhere(t *testing.T, file *workload.File, faults bool) (*rig.Worksh
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { shop.Close() })
+	t.Cleanup(func() {
+		if err := shop.Close(); err != nil {
+			t.Error(err)
+		}
+	})
 	if _, err := buildModules(t.Context(), shop, file); err != nil {
 		t.Fatal(err)
 	}

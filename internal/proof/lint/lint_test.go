@@ -11,7 +11,7 @@ import (
 // layers lists the packages from the bottom up, each folder's parts before the folder itself.
 // Each may import only those before it. A package that is not listed belongs to the folder above it.
 var layers = []string{
-	"internal/proof/known", "internal/proof/fuzzing",
+	"internal/proof/known", "internal/proof/fuzzing", "internal/proof/crash",
 	"internal/schema/snake", "sdk", "api/protocol", "api/voters", "api/status", "internal/words", "api/plan", "internal/release", "internal/schema", "api/feed",
 	"internal/sandbox/meter", "internal/sheet", "internal/sandbox",
 	"internal/machine/crew", "internal/machine/pages", "internal/machine/entry", "internal/machine/table", "internal/machine/kept",

@@ -80,6 +80,7 @@ func (p *Process) Start(threads int) error {
 		defer log.Close()
 		err := cmd.Wait()
 		fmt.Fprintln(log, "the process ended:", err)
+		p.shop.noteCrashIn(p.Log())
 		if err == nil {
 			err = errors.New("exit status 0")
 		}

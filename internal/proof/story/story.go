@@ -129,9 +129,7 @@ func setUp(env *testscript.Env) error {
 	env.Setenv("LANTERNA", filepath.Join(root, "examples/lanterna"))
 	env.Setenv("JARS", filepath.Join(root, "cmd/rulebook/testdata/jars"))
 
-	if racing {
-		reportRaces(env)
-	}
+	reportCrashes(env)
 
 	first, claim := claimPorts()
 	env.Defer(func() { claim.Close() })
@@ -149,19 +147,6 @@ func setUp(env *testscript.Env) error {
 	env.Values[processesKey{}] = running
 	env.Defer(running.killAll)
 	return nil
-}
-
-// reportRaces fails a script if one of its programs meets a data race, even one that is killed or is meant to fail.
-func reportRaces(env *testscript.Env) {
-	prefix := filepath.Join(env.WorkDir, "data-race")
-	env.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+prefix)
-	env.Defer(func() {
-		reports, _ := filepath.Glob(prefix + ".*")
-		for _, name := range reports {
-			report, _ := os.ReadFile(name)
-			env.T().Fatal(string(report))
-		}
-	})
 }
 
 const scriptPorts = 10

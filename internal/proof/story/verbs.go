@@ -26,6 +26,7 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/node/witness"
+	"example.com/rulebook/internal/proof/crash"
 )
 
 // Patience bounds a wait for something that must happen. It is no measure of speed.
@@ -36,7 +37,7 @@ var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []stri
 	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat, "exhaust": exhaust, "lines": lines, "kill-after": killAfter,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
 	"ledger": ledger, "join": join, "kill-leader-in": killLeaderIn,
-	"remember": remember, "no-alarm": noAlarm,
+	"dispute": dispute, "remember": remember, "no-alarm": noAlarm,
 	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp, "revoke-busy": revokeBusy,
 	"build-release": buildRelease, "broker": broker, "delivered": delivered, "announced": announced,
 	"shows": shows, "edit": edit, "pause": pause, "occupy": occupy, "archived": archived,
@@ -60,14 +61,24 @@ func (p processes) killAll() {
 // start NAME [VARIABLE=VALUE] PROGRAM ARGUMENTS... runs a program in the
 // background, with its output in NAME.log.
 func start(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Check(crashIn(ts.MkAbs(args[0] + ".log")))
 	log, err := os.Create(ts.MkAbs(args[0] + ".log"))
 	ts.Check(err)
 	defer log.Close()
 	cmd := exec.Command("env", args[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = ts.MkAbs("."), log, log
-	cmd.Env = append(cmd.Environ(), "PATH="+ts.Getenv("PATH"), "RULEBOOK_ADDR="+ts.Getenv("RULEBOOK_ADDR"), "RULEBOOK_CREDENTIALS="+ts.Getenv("RULEBOOK_CREDENTIALS"))
+	cmd.Env = environment(ts, cmd)
 	ts.Check(cmd.Start())
 	running(ts)[args[0]] = cmd
+}
+
+// environment returns that of a program which a verb runs.
+func environment(ts *testscript.TestScript, cmd *exec.Cmd) []string {
+	env := cmd.Environ()
+	for _, name := range []string{"PATH", "RULEBOOK_ADDR", "RULEBOOK_CREDENTIALS", "GORACE", crash.Variable} {
+		env = append(env, name+"="+ts.Getenv(name))
+	}
+	return env
 }
 
 var signals = map[string]syscall.Signal{"HUP": syscall.SIGHUP, "INT": syscall.SIGINT, "TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL}
@@ -142,13 +153,29 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 
 // until PATTERN PROGRAM ARGUMENTS... repeats a program until its output matches.
 func until(ts *testscript.TestScript, _ bool, args []string) {
-	Eventually(ts, args[0], func() string {
-		cmd := exec.Command(filepath.Join(bin, args[1]), args[2:]...)
-		cmd.Dir = ts.MkAbs(".")
-		cmd.Env = append(cmd.Environ(), "RULEBOOK_ADDR="+ts.Getenv("RULEBOOK_ADDR"), "RULEBOOK_CREDENTIALS="+ts.Getenv("RULEBOOK_CREDENTIALS"))
-		output, _ := cmd.CombinedOutput() // failing may be what is awaited
-		return string(output)
-	})
+	Eventually(ts, args[0], func() string { return outputOf(ts, args[1], args[2:]...) })
+}
+
+func outputOf(ts *testscript.TestScript, program string, args ...string) string {
+	cmd := exec.Command(filepath.Join(bin, program), args...)
+	cmd.Dir = ts.MkAbs(".")
+	cmd.Env = environment(ts, cmd)
+	output, _ := cmd.CombinedOutput() // failing may be what is awaited
+	return string(output)
+}
+
+// dispute METHOD ARGUMENTS... makes a call with a key, on whose result no majority can agree. It must get no answer.
+// On a slow machine its short timeout may pass before it is sent, so it is repeated until a replica raises the alarm.
+func dispute(ts *testscript.TestScript, _ bool, args []string) {
+	for began := time.Now(); time.Since(began) < Patience; {
+		if ts.Exec("rulebook", slices.Concat([]string{"call", "--timeout", "3s"}, args)...) == nil {
+			ts.Fatalf("the call was answered")
+		}
+		if strings.Contains(outputOf(ts, "rulebook", "status"), "no majority gets the same results") {
+			return
+		}
+	}
+	ts.Fatalf("no replica raised the alarm")
 }
 
 // in-time PROGRAM ARGUMENTS... is exec for an upgrade with --at. On a slow machine that time may pass first, which changes nothing. Only then is it repeated.

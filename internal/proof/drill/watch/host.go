@@ -63,7 +63,7 @@ func (h *Host) bearsOut(in *incident) bool {
 	switch {
 	case in.kind != alarm:
 		return false
-	case strings.Contains(in.what, "slow to sync"):
+	case strings.Contains(in.what, "slow to sync"), strings.Contains(in.what, "which has not answered in"): // the second is of an archive's folder
 		return throughout(h.slowSyncs)
 	case strings.Contains(in.what, "its clock is"):
 		return throughout(h.clockSteps) // all the replicas share that clock, so they soon agree again
