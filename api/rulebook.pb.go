@@ -2022,7 +2022,6 @@ type Version struct {
 	// The id of the Activation that brought it about, or zeros.
 	Request []byte `protobuf:"bytes,17,opt,name=request,proto3" json:"request,omitempty"`
 	// It has yet to pass its probation, which runs, or would begin again if a probation brought its rules back.
-	// A replica of release 1.4.0 leaves it out.
 	Unproven      *bool `protobuf:"varint,18,opt,name=unproven,proto3,oneof" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -114,22 +114,13 @@ func (u *upgrade) follows(ctx context.Context, version uint32, needs needs) erro
 	return needs.judge(d, fmt.Sprint("those of version ", version))
 }
 
-// mayBeUnproven takes the cluster's word. A replica of release 1.4.0 gives none, and then any version counts whose probation has not ended well.
-func mayBeUnproven(v *api.Version) bool {
-	if v.Unproven != nil {
-		return *v.Unproven
-	}
-	open := []protocol.Verdict{protocol.ProbationRunning, protocol.ProbationCutShort, protocol.ProbationFailed}
-	return slices.Contains(open, protocol.Verdict(v.Probation.GetVerdict()))
-}
-
 // checkUnproven looks behind each version that has yet to pass its probation, since that begins again if the version returns.
 func (u *upgrade) checkUnproven(ctx context.Context, active uint32, needs needs) error {
 	if u.options.terms().Window == 0 {
 		return nil
 	}
 	versions, err := u.client.versions(ctx)
-	for n := active; err == nil && 0 < n && int(n) <= len(versions) && mayBeUnproven(versions[n-1]); {
+	for n := active; err == nil && 0 < n && int(n) <= len(versions) && versions[n-1].GetUnproven(); {
 		for versions[n-1].Restores != 0 {
 			n = versions[n-1].Restores
 		}

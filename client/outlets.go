@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"strings"
 
 	"example.com/rulebook/api"
@@ -34,10 +33,7 @@ func (c *Client) FindArchive(ctx context.Context, replica, place string) (found 
 // SignedFrom returns the moment from which the cluster's archives must be signed, or nil if a replica knows of none yet.
 func (c *Client) SignedFrom(ctx context.Context) (from *protocol.Moment, _ error) {
 	reply, err := c.outlet(ctx, api.OutletKind_OUTLET_KIND_SIGNED_FROM, "", nil)
-	refusal, _ := errors.AsType[*Error](err)
-	if isOfLevel5 := refusal != nil && (refusal.Code == api.CodeBadRequest || refusal.Code == api.CodeForbidden); isOfLevel5 {
-		return nil, nil // Release 1.4.0 does not know the question.
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	err = json.Unmarshal([]byte(reply.Note), &from)

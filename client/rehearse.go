@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/rulebook/api"
@@ -351,7 +350,6 @@ func (g *rehearsalGroup) each(step func(*rehearser) error) {
 func (r *rehearser) join(ctx context.Context, cue ID) (err error) {
 	silence := time.AfterFunc(reportWithin, func() { r.conn.Close() })
 	defer silence.Stop()
-	ctx = metadata.AppendToOutgoingContext(ctx, "rulebook-plan-form", "2") // without which a replica of release 1.4.0 withholds some plans
 	if r.stream, err = api.NewRulebookClient(r.conn).Rehearse(ctx); err == nil {
 		r.stream.Send(&api.Direction{Cue: cue[:]}) // If this fails, receive says why.
 		_, err = r.receive()

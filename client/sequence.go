@@ -56,7 +56,7 @@ func (c *Client) Claim(ctx context.Context, id ID, hash uint64) (ok bool, until 
 type Staked struct {
 	Ours  bool // the id is tied to this hash, and not to another
 	Until time.Time
-	// Contested says that an unrelated name has tied some id to the same hash. It is never set for a hash below 2³², or by a replica of release 1.4.0.
+	// Contested says that an unrelated name has tied some id to the same hash. It is never set for a hash below 2³², or by a replica of release 1.5.0.
 	Contested bool
 }
 

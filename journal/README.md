@@ -130,6 +130,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Format levels](format-levels.md): one number in the state, why packets carry it too, and what the fixtures hold.
 - [Old levels are read, and not served](old-levels-are-read-and-not-served.md): a cluster raises itself, and the code for old programs goes.
 - [Opening level 5](opening-level-5.md): how a leader knows an earlier release, which guards stay, and what the released binary recorded.
+- [Opening level 7](opening-level-7.md): what became of the work that missed release 1.5.0, and how far old data raises itself.
 - [Opening level 6](opening-level-6.md): what holds up a cluster that would raise itself, why it stops at level 4 first, and which old code had to stay.
 - [Changing the voters](changing-the-voters.md): a list in the state, rolls in the log, and three ways to stop for good.
 - [Who counts](who-counts.md): one definition of a voter that can help a majority now.

@@ -34,9 +34,6 @@ func Judge(accounts []*Plan) *Plan {
 		p.Records.RoomToKeep = p.Records.RoomToKeep && a.Records.RoomToKeep
 		p.Commands.Forgotten = p.Commands.Forgotten || a.Commands.Forgotten
 		p.Commands.Swamped = p.Commands.Swamped || a.Commands.Swamped
-		if slices.ContainsFunc(a.Signatures, func(s Signature) bool { return s.Required != "" }) { // which a voter of 1.4.0 does not see
-			p.Signatures = a.Signatures
-		}
 	}
 	p.judgeAgreement()
 	p.Records.measure()

@@ -33,8 +33,6 @@ type Plan struct {
 	// Voids is the scheduled upgrade that could no longer happen, since it is to replace the active version.
 	Voids *Schedule `json:"voids,omitempty"`
 
-	// NamesUntried says that the plan lists all that was not tried. It is always set, since release 1.4.0 compares no digests without it.
-	NamesUntried bool `json:"names_untried,omitempty"`
 
 	// Index and Time are those of the state that was rehearsed on.
 	Index uint64    `json:"index"`
@@ -247,7 +245,7 @@ type Flow struct {
 	New  *big.Int `json:"new"`
 	// Differ counts the calls that move it by another amount, so a loss cannot hide behind a gain.
 	Differ int `json:"differ"`
-	// Gross adds up what each call moved at each key under the active rules, whichever way. Timers have none, and nor has a plan of release 1.4.0.
+	// Gross adds up what each call moved at each key under the active rules, whichever way. Timers have none.
 	Gross *big.Int `json:"gross,omitempty"`
 }
 

@@ -113,16 +113,13 @@ func (l List) admit(m Member) (List, error) {
 const littleRoom = 14
 
 // RoomWarning is a sentence once the cluster can admit only a few more members, and otherwise empty.
-func (l List) RoomWarning() string { return l.RoomWarningWithin(Most) }
-
-// RoomWarningWithin is RoomWarning for a format level at which a cluster can have fewer members.
-func (l List) RoomWarningWithin(most int) string {
-	left := most - len(l.Members)
+func (l List) RoomWarning() string {
+	left := Most - len(l.Members)
 	if left > littleRoom {
 		return ""
 	}
 	return fmt.Sprintf("A cluster can have %d voters in its life, and this one has room for %d more. Each add or move uses one. "+
-		"Replacing a machine under its host name uses none, and a cluster that is restored from a backup counts afresh.", most, left)
+		"Replacing a machine under its host name uses none, and a cluster that is restored from a backup counts afresh.", Most, left)
 }
 
 func (m Member) listensAt(address string) bool { return m.Client == address || m.Peer == address }

@@ -89,7 +89,7 @@ func (s Set) All() iter.Seq[int] {
 	}
 }
 
-// MarshalJSON writes the bits as one number, which releases before 1.5.0 can read if no member's number is over 63.
+// MarshalJSON writes the bits as one number.
 func (s Set) MarshalJSON() ([]byte, error) {
 	var number big.Int
 	for member := range s.All() {

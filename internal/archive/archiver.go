@@ -51,7 +51,6 @@ type archiver struct {
 	Config
 	sources  *sources
 	obtained atomic.Bool // the keeper has had a state
-	signed   atomic.Bool // it has loaded or saved a signed snapshot
 
 	mu       sync.Mutex
 	archive  *Archive // nil until it has been claimed
@@ -128,17 +127,9 @@ func (a *archiver) report() client.ArchiveReport {
 		id = cmp.Or(a.archive.id, "none") // To a replica, an empty id may stand for any.
 	}
 	return client.ArchiveReport{
-		Name: a.Store.String(), ID: id, Level: a.level(), Batch: a.saved.batch, Index: a.saved.index, Time: a.saved.time,
+		Name: a.Store.String(), ID: id, Level: release.Highest, Batch: a.saved.batch, Index: a.saved.index, Time: a.saved.time,
 		AlarmAfter: a.AlarmAfter, Trouble: cmp.Or(trouble, a.flaw),
 	}
-}
-
-// level returns the highest to which the cluster may be raised. With no signed snapshot, nothing after the raise could be restored.
-func (a *archiver) level() int {
-	if a.Cluster.Credentials != nil && !a.signed.Load() {
-		return int(release.SignedArchives) - 1
-	}
-	return release.Highest
 }
 
 // update changes the archiver's progress, and acts on that.

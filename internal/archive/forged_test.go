@@ -13,8 +13,6 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/release"
-	"example.com/rulebook/internal/server/servertest"
 )
 
 // checked opens an archive as a reader with the ledger's credentials does.
@@ -131,24 +129,21 @@ func TestAnArchiverBuildsOnNoUnsignedSnapshot(t *testing.T) {
 
 func TestAnUnsignedPastOpensButLeadsToNoLaterState(t *testing.T) {
 	t.Parallel()
-	l := ledgerOf(t, servertest.StartAt(t, int(release.SignedArchives)-1, true, "a"))
+	l := newLedger(t, "a")
 	early, _ := l.archived(t, 2)
-	unsign(t, l.dir)
 	old := copyOf(t, l.dir)
-	if state, err := restoreFrom(t, l.checked(t, old), node.End); err != nil || !state.Unsigned() {
+	unsign(t, old)
+	unraised := open(t, old)
+	unraised.CheckSignatures(l.config.Credentials, func(context.Context) (*protocol.Moment, error) { return nil, nil })
+	if state, err := restoreFrom(t, unraised, node.End); err != nil || !state.Unsigned() {
 		t.Fatalf("before the raise, a restore ended with %v", err)
 	}
 
-	l.add(t, 1)
+	l.signOnlyANewSnapshot(t)
+	raisedAt := l.noteRaise(t)
 	stop := l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
-	raisedAt, err := l.client.RaiseLevel(t.Context(), int(release.SignedArchives))
-	must(t, err)
 	l.addAndAwait(t)
 	stop()
-	from, err := l.client.SignedFrom(t.Context())
-	if must(t, err); from.Index != raisedAt || from.Version != 1 || time.Since(time.Unix(0, from.Time)).Abs() > time.Hour {
-		t.Errorf("it was raised at index %d, and is signed from %+v", raisedAt, from)
-	}
 	if v, err := l.checked(t, l.dir).Verify(t.Context(), 1<<62); err != nil || !v.Signed || len(v.Flaws) > 0 || len(v.Stretches) != 1 {
 		t.Errorf("verify gave %+v, and %v", v, err)
 	}
@@ -177,7 +172,9 @@ func TestAnUnsignedPastOpensButLeadsToNoLaterState(t *testing.T) {
 
 	// The forged log claims that a later time lies before the raise.
 	a := open(t, old)
-	a.CheckSignatures(l.config.Credentials, func(context.Context) (*protocol.Moment, error) { return &protocol.Moment{Index: raisedAt}, nil })
+	unnoted := *l.config.Credentials
+	unnoted.File.SignedFrom = nil
+	a.CheckSignatures(&unnoted, func(context.Context) (*protocol.Moment, error) { return &protocol.Moment{Index: raisedAt}, nil })
 	first, err := stateAt(t, old, atIndex(early[0]))
 	must(t, err)
 	until := node.End

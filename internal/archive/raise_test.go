@@ -1,26 +1,52 @@
 package archive
 
 import (
-	"context"
 	"io"
-	"strings"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
-	"example.com/rulebook/internal/archive/store"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server/servertest"
 )
 
-// begunUnsigned returns a ledger whose archive is as release 1.4.0 leaves it.
+// noteRaise has the ledger's credentials say that it was raised to level 6 just after its last command, and returns that index.
+// No cluster serves below that level any more, so the note stands for the raise.
+func (l *ledger) noteRaise(t *testing.T) uint64 {
+	last := l.add(t, 1)[0]
+	noted := *l.config.Credentials
+	noted.File.SignedFrom = &protocol.Moment{Index: last.Index + 1, Time: last.Time.UnixNano() + 1, Version: last.Version}
+	l.config.Credentials = &noted
+	return last.Index + 1
+}
+
+// begunUnsigned returns a ledger whose archive release 1.4.0 began, with a snapshot that release 1.5.0 signed before the raise.
 func begunUnsigned(t *testing.T) *ledger {
-	l := ledgerOf(t, servertest.StartAt(t, int(release.SignedArchives)-1, true, "a"))
+	l := newLedger(t, "a")
 	l.add(t, 1)
 	must(t, l.client.Backup(t.Context(), "a1", io.Discard)) // so that the oldest snapshot has a time
 	l.archived(t, 2)
-	unsign(t, l.dir)
+	l.signOnlyANewSnapshot(t)
 	return l
+}
+
+// signOnlyANewSnapshot has an archiver save a snapshot, and takes away every other signature.
+func (l *ledger) signOnlyANewSnapshot(t *testing.T) {
+	first, err := filepath.Glob(filepath.Join(l.dir, signatureFolder, "*"))
+	must(t, err)
+	stop := l.archive(t, folder(t, l.dir), time.Nanosecond, time.Hour)
+	servertest.Eventually(t, "it has saved a snapshot", func() bool {
+		must(t, l.client.Ping(t.Context()))
+		snapshots, _, err := open(t, l.dir).snapshots(t.Context())
+		return err == nil && len(snapshots) > len(first)
+	})
+	stop()
+	rewrite(t, l.dir, 1, nil)
+	for _, signature := range first {
+		must(t, os.Remove(signature))
+	}
 }
 
 // wantWhole reads with credentials.
@@ -37,9 +63,8 @@ func (l *ledger) wantWhole(t *testing.T, index uint64) {
 func TestThinningLeavesASignedSnapshotBeforeTheRaise(t *testing.T) {
 	t.Parallel()
 	l := begunUnsigned(t)
+	l.noteRaise(t)
 	stop := l.archive(t, folder(t, l.dir), time.Nanosecond, time.Hour)
-	_, err := l.client.RaiseLevel(t.Context(), int(release.SignedArchives))
-	must(t, err)
 	index := l.addAndAwait(t)
 	for range 6 {
 		l.addAndAwait(t)
@@ -51,38 +76,21 @@ func TestThinningLeavesASignedSnapshotBeforeTheRaise(t *testing.T) {
 	}
 }
 
-// slowSnapshots gives none until it is told to.
-type slowSnapshots struct {
-	store.Store
-	goOn chan struct{}
-}
-
-func (s slowSnapshots) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	if strings.HasPrefix(name, snapshotFolder) {
-		select {
-		case <-s.goOn:
-		case <-ctx.Done():
-		}
-	}
-	return s.Store.Open(ctx, name)
-}
-
-func TestTheRaiseWaitsForAnArchiversFirstSignedSnapshot(t *testing.T) {
+// A cluster that raises itself does not wait for a signed snapshot, so the archiver must get one afterwards.
+func TestAnUnsignedArchiveGoesOnAfterItsClusterHasRaisedItself(t *testing.T) {
 	t.Parallel()
-	l := begunUnsigned(t)
-	slow := slowSnapshots{folder(t, l.dir), make(chan struct{})}
-	stop := l.launch(t, slow)
+	l := newLedger(t, "a")
+	early, _ := l.archived(t, 2)
+	unsign(t, l.dir)
+	l.noteRaise(t)
+	stop := l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
 	l.addAndAwait(t)
-	raise := func() error { _, err := l.client.RaiseLevel(t.Context(), int(release.SignedArchives)); return err }
-	if err := raise(); err == nil || !strings.Contains(err.Error(), "is not ready for it") {
-		t.Fatalf("the raise gave %v", err)
-	}
-	close(slow.goOn)
-	servertest.Eventually(t, "the level is raised", func() bool { return raise() == nil })
-	index := l.addAndAwait(t)
 	stop()
-	l.wantWhole(t, index)
-	if _, err := restoreFrom(t, l.checked(t, l.dir), node.End); err != nil {
-		t.Error(err)
+	state, err := restoreFrom(t, l.checked(t, l.dir), node.End)
+	if must(t, err); state.Unsigned() || balance(t, state) != `{"balance":4}` {
+		t.Errorf("the account is %s", balance(t, state))
+	}
+	if _, err := restoreFrom(t, l.checked(t, l.dir), atIndex(early[1])); err != nil {
+		t.Errorf("a state before the raise gave %v", err)
 	}
 }

@@ -38,12 +38,10 @@ type levelCommand struct {
 func (*levelCommand) Help() string {
 	return `A format level fixes what replicas send, save and hash. Binaries of different releases run together while they all support the cluster's level, so replace them one at a time, and roll back if you need to. Once you trust the new release, raise the level to use what it brings. That takes effect at one index, while the cluster serves, and is refused unless every voter supports the level. Afterwards an older binary no longer starts. Archivers run the log too, so they must support it as well.
 
-This release serves from level 5 on. A cluster whose data is of a lower level raises itself to 5 when it starts.
-
-From level 6, no caller's failures alone roll a new version back, unless that caller is trusted. So that raise asks whom to trust. With --yes it trusts only those that --trust names, and a sole gateway that is left out gets only an alarm.
+This release serves from level 6 on. A cluster whose data is of a lower level raises itself when it starts.
 
 	rulebook level
-	rulebook level --raise 6 --trust gy`
+	rulebook level --raise 7`
 }
 
 type levelReport struct {
@@ -61,7 +59,7 @@ type levelSupport struct {
 }
 
 func (c *levelCommand) Run(ctx context.Context, out *output) error {
-	if len(c.Trust) > 0 && !release.ProbationJudgesCallers.At(int(c.Raise)) {
+	if len(c.Trust) > 0 && c.Raise < release.LowestServed {
 		return errors.New("--trust goes with a raise to level 6 or above. At other times, use `rulebook trust NAME`")
 	}
 	config, members, err := c.survey(ctx)
@@ -107,7 +105,7 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 }
 
 func (c *levelCommand) raise(ctx context.Context, config client.Config, members roster, report *levelReport) error {
-	from, trust, hasTrust := report.Level, c.Trust, release.ProbationJudgesCallers.At(int(c.Raise))
+	from := report.Level
 	if int(c.Raise) > from {
 		for _, m := range members { // The voters check too, but know of no observer that nobody feeds.
 			if m.observer && m.Status != nil && m.Status.Levels.Highest < int(c.Raise) {
@@ -116,11 +114,7 @@ func (c *levelCommand) raise(ctx context.Context, config client.Config, members 
 			}
 		}
 		question := fmt.Sprintf("Raise the format level from %d to %d? It cannot be lowered, and a binary that lacks it will no longer start.", from, c.Raise)
-		if hasTrust && !release.ProbationJudgesCallers.At(from) && config.Credentials != nil {
-			trust = c.whomToTrust(ctx)
-			question = describeTrust(trust) + "\n" + question
-		}
-		if err := checkTrusted(trust); err != nil {
+		if err := checkTrusted(c.Trust); err != nil {
 			return err
 		}
 		if err := c.confirm(ctx, question); err != nil {
@@ -133,8 +127,8 @@ func (c *levelCommand) raise(ctx context.Context, config client.Config, members 
 	}
 	defer cluster.Close()
 	report.Index, err = cluster.RaiseLevel(ctx, int(c.Raise))
-	if err == nil && hasTrust {
-		report.Trusted, err = trustAfterRaise(ctx, cluster, trust)
+	if err == nil && len(c.Trust) > 0 {
+		report.Trusted, err = trustAfterRaise(ctx, cluster, c.Trust)
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"example.com/rulebook/client"
@@ -21,7 +20,7 @@ type trustCommand struct {
 func (*trustCommand) Help() string {
 	return `A probation rolls a version back when its calls fail or are declined. Any caller can make its own calls end so, and therefore no caller decides that alone unless it is trusted. An untrusted one only raises an alarm. So trust the gateway or the application that sends your real traffic, and no caller that a stranger controls.
 
-The trust is kept in the state, from format level 6 on. It covers a name's successors: shop and shop+2 are one caller. It gives no permission to call anything.
+The trust is kept in the state. It covers a name's successors: shop and shop+2 are one caller. It gives no permission to call anything.
 
 	rulebook trust
 	rulebook trust gy --credentials prod/operator
@@ -73,19 +72,6 @@ func checkTrusted(names []string) error {
 		}
 	}
 	return nil
-}
-
-// whomToTrust asks a person, unless the flags have answered.
-func (c *levelCommand) whomToTrust(ctx context.Context) []string {
-	if len(c.Trust) > 0 || c.Yes || !isTerminal(os.Stdin) {
-		return c.Trust
-	}
-	answer := ask(ctx, "From level 6, no caller's failures alone roll a new version back, unless you trust that caller.\n"+
-		"Whom do you trust? Name your gateways, with commas between them, or nobody:")
-	if answer == "nobody" {
-		return nil
-	}
-	return strings.Fields(strings.ReplaceAll(answer, ",", " "))
 }
 
 // trustAfterRaise trusts some callers, and returns all that are trusted.

@@ -123,7 +123,7 @@ func (m *Machine) hear(by outcomes.Party, o *order, e *execution) (err error) {
 		failure, err = m.examine(by, o, e)
 		failure.Time = m.time
 		var isJump bool
-		finding, isJump = p.Failed(position, by, failure, v.Probation.Terms)
+		finding, isJump = p.Failed(position, by, failure, v.Probation.Terms, m.catalog.Level)
 		if isJump {
 			jumped = protocol.JumpFailed
 		} else if m.tally.Failures > v.Probation.Allowed {

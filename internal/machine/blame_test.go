@@ -252,3 +252,29 @@ func TestTrustIsKeptInTheState(t *testing.T) {
 		t.Errorf("at level 5, got %+v", r)
 	}
 }
+
+// A steady share of all calls has always failed, through an old flaw. Who had sent them is unknown, or it was another.
+func TestNoCallerIsMeasuredAgainstAnEmptyPast(t *testing.T) {
+	steady := func(callers string) string { return strings.Repeat(callers+" pays 198, "+callers+" errs 2, ", 30) }
+	for name, c := range map[string]struct {
+		level  int
+		script string
+	}{
+		"a raise in the probation": {5, steady("a/b") + "upgrade d1, raise, "},
+		"a raise before it":        {5, steady("a/b") + "raise, upgrade d1, "},
+		"a few calls between":      {5, steady("a/b") + "raise, a/b pays 20, upgrade d1, "},
+		"new names":                {release.Highest, steady("x") + "upgrade d1, "},
+		"a raise from level 6":     {6, steady("a/b") + "upgrade d1, " + steady("a/b") + "raise, "},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startTill(t, c.level)
+			if l.play(c.script + strings.Repeat("a/b pays 198, a/b errs 2, ", 15) + "wait 1s"); l.trail() != "running" {
+				t.Errorf("sound rules are %s", l.trail())
+			}
+			if l.play("a/b hits-the-new-price 120"); l.trail() != "failed, back to 1" {
+				t.Errorf("after a real jump they are %s", l.trail())
+			}
+		})
+	}
+}

@@ -47,7 +47,7 @@ func eachCareer(t *testing.T, seeds uint64, search func(c *career, g Genesis)) {
 		}
 		variants[letter] = program
 	}
-	for level := release.LowestServed; level <= release.Highest; level++ {
+	for level := int(release.ProbationOutlastsUpgrades); level <= release.Highest; level++ {
 		for seed := range seeds {
 			loader := &tokens{variants, func(protocol.Hash) error { return nil }}
 			g := Genesis{Seed: seed, Voters: 1, Level: level, Module: []byte{'m', 0}, Trusted: []string{"shop0", "shop1"}}

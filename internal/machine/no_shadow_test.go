@@ -64,8 +64,8 @@ func TestNoCallPaysForManyFailuresThatTheShadowHasDeferred(t *testing.T) {
 	}
 	receiptOf(t, p.Machine, call(t, p.Machine, "charge", `{"key": "a"}`))
 	p.rush(1000, "look", `"plan": 0`)
-	if loads.count != 1 || p.Usage().ShadowBytes != 0 {
-		t.Errorf("for one failure, the earlier rules were opened %d times, and the shadow has %d bytes", loads.count, p.Usage().ShadowBytes)
+	if loads.count != 1 || p.shadow.Bytes != 0 {
+		t.Errorf("for one failure, the earlier rules were opened %d times, and the shadow has %d bytes", loads.count, p.shadow.Bytes)
 	}
 }
 

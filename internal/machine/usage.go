@@ -19,7 +19,6 @@ type Usage struct {
 	ReceiptBytes     uint64         // in all
 	LongReceiptBytes uint64         // of those, the long-lived receipts'
 	Probation        protocol.Tally // so far, if the active version is on probation
-	ShadowBytes      int64          // of that probation; no quota counts them
 }
 
 // Layouts counts the records by layout.
@@ -65,6 +64,5 @@ func (m *Machine) Usage() Usage {
 		ReceiptBytes:     m.receipts.Bytes(kept.Short) + long,
 		LongReceiptBytes: long,
 		Probation:        m.tally,
-		ShadowBytes:      m.shadow.Bytes,
 	}
 }

@@ -126,7 +126,7 @@ func (f *forecaster) compareMeanwhile() error {
 	return err
 }
 
-// uncount leaves the work since some point out of the digest and the sample's fuel, as release 1.4.0 does, with which the digest must agree.
+// uncount leaves the work since some point out of the digest and the sample's fuel, as the release before does, with which the digest must agree.
 func (f *forecaster) uncount(outcomes int, fuel int64) {
 	f.outcomes, f.fuel, f.restAt = f.outcomes[:outcomes], fuel, f.restAt-(f.fuel-fuel)
 }

@@ -127,7 +127,6 @@ func (j *job) perform() (*plan.Plan, error) {
 	p, active := &j.plan, j.catalog.Active()
 	p.Active = rulesOf(active.Number, active.Module, active.Description)
 	p.Next = rulesOf(active.Number+1, j.request.Module, j.next.Description())
-	p.NamesUntried = true
 	p.Waits = j.catalog.Migration != nil && j.changesLayouts()
 	if err := schema.KeepsArguments(j.next.Description(), active.Description); err != nil && !j.changesLayouts() {
 		p.NoWayBack = err.Error()

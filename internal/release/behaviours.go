@@ -238,6 +238,16 @@ const (
 const (
 	// SnapshotsHaveLexicons lets a snapshot's file code its records by their common words. Before, all its blocks are in s2.
 	SnapshotsHaveLexicons Behaviour = 6
+)
+
+// Level 7: imports.
+const (
 	// OldRowsAreImported lets the registry hold the type of old rows that came with an import. Before, a version must have had their layout.
-	OldRowsAreImported Behaviour = 6
+	OldRowsAreImported Behaviour = 7
+)
+
+// Level 7: upgrades.
+const (
+	// NoCallerLacksAPast has a probation measure a caller with few earlier calls by the others' failures. Before, it may be allowed almost none.
+	NoCallerLacksAPast Behaviour = 7
 )

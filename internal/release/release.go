@@ -15,10 +15,10 @@ import (
 )
 
 // Version is this release's number.
-const Version = "1.5.0"
+const Version = "1.6.0"
 
 // Previous is the only other release that this one serves beside.
-const Previous = "1.4.0"
+const Previous = "1.5.0"
 
 // The levels.
 const (
@@ -34,9 +34,9 @@ const (
 	// LowestRead is the lowest level of a disk, a backup or an archive that this binary opens and replays.
 	LowestRead = 1
 	// LowestServed is the lowest level at which it answers callers, or runs beside another release.
-	LowestServed = 5
+	LowestServed = 6
 	// Highest is the highest level that it knows. A new cluster starts there.
-	Highest = 6
+	Highest = 7
 )
 
 // Levels returns the range at which this binary serves.

@@ -18,10 +18,10 @@ import (
 // So the raise falls at one index, wherever each disk's log ended. journal/old-levels-are-read-and-not-served.md has the options.
 
 const (
-	// stopover is the level to which the leader goes first. That raise stops no call, so only an earlier release holds it up.
-	// From there an operator can set any list of relays, or go back to the previous release.
-	stopover = release.LowestServed - 1
-	// musterFor is how long the leader waits there, so that it hears of the observers and the disks that start with it.
+	// stopover is the level to which the leader goes first, from below. That raise stops no call, so only an earlier release holds it up.
+	// From there an operator can set any list of relays. The next raise can stop calls, and no later one can.
+	stopover = int(release.RaiseClosesRelays) - 1
+	// musterFor is how long the leader waits from there on, so that it hears of the replicas and the disks that start with it.
 	musterFor = 3 * time.Second
 )
 
@@ -41,23 +41,22 @@ type hold struct {
 
 // holdOnRaise is for a replica whose state is outdated.
 func (r *Replica) holdOnRaise() hold {
-	raise := fmt.Sprintf("`rulebook level --raise %d`", release.LowestServed)
 	if earlier := r.earlierReleases(); earlier != nil {
-		return hold{why: fmt.Sprintf("It changes nothing while an earlier release runs on %s. Raise the level first: with rulebook %s on the replicas, run %s",
-			strings.Join(earlier, ", "), release.Previous, raise)}
+		return hold{why: fmt.Sprintf("It changes nothing while an earlier release runs on %s. Raise the level first: "+
+			"with rulebook %s on the replicas, run `rulebook level --raise %d`", strings.Join(earlier, ", "), release.Previous, release.LowestServed)}
 	}
 	c := r.Catalog()
-	if c.Level < stopover {
+	if c.Level != stopover {
 		return hold{}
 	}
 	if len(c.Relays) == 0 && r.metObservers {
-		why := "It waits, since the observers may pass on any call, and from that level on only those that are listed. List them with `rulebook relays`"
+		why := "It waits, since the observers may pass on any call, and from the next level on only those that are listed. List them with `rulebook relays`"
 		return hold{why: why, takesRemedies: true}
 	}
 	for _, d := range r.tightDisks() {
 		if d.StopsAtRaise() {
-			why := fmt.Sprintf("It waits, since voter %s would have new records refused from that level on: %s. To serve without that room, run %s",
-				r.roster.Name(d.voter), d.Raised().Alarm(), raise)
+			why := fmt.Sprintf("It waits, since voter %s would have new records refused from the next level on: %s. "+
+				"To serve without that room, run `rulebook level --raise %d`", r.roster.Name(d.voter), d.Raised().Alarm(), stopover+1)
 			return hold{why: why, takesRemedies: true}
 		}
 	}
@@ -90,12 +89,17 @@ func (r *Replica) outdatedRefusal() *Unserved {
 		r.Catalog().Level, release.Version, release.LowestServed, why))
 }
 
-// outdatedAlarm is empty unless the raise needs an operator.
+// outdatedAlarm is empty unless the raise needs an operator, or has left nobody whose calls alone can roll faulty rules back.
 func (r *Replica) outdatedAlarm() string {
-	if !r.serving() || !r.outdated() || r.holdOnRaise().why == "" {
-		return ""
+	switch {
+	case !r.serving():
+	case r.outdated() && r.holdOnRaise().why != "":
+		return r.outdatedRefusal().Message
+	case !r.outdated() && r.awaitsTrust:
+		return "its data was raised from a format level that trusted no caller, so faulty rules that fail some of a sole gateway's calls " +
+			"are no longer rolled back. Name your gateway with `rulebook trust NAME`"
 	}
-	return r.outdatedRefusal().Message
+	return ""
 }
 
 // awaitingOldSchedule refuses a call that could run the old version after the time of a schedule which waits behind a migration.
@@ -140,21 +144,34 @@ func (r *Replica) tightDisks() (tight []voterDisk) {
 // raiseOutdated is the leader's part. A raise that is ordered twice changes nothing the second time.
 func (r *voting) raiseOutdated() {
 	if !r.outdated() {
+		r.awaitsTrust = r.awaitsTrust && (r.Catalog() == nil || len(r.Catalog().Trusted) == 0)
 		return
 	}
+	r.awaitsTrust = true
 	r.noteObservers()
 	now, from := r.loop.Elapsed(), r.Catalog().Level
 	if !r.mayRaise() || from < stopover {
 		r.mustered = now + musterFor
 	}
-	if !r.mayRaise() || now < r.nextRaise || from == stopover && now < r.mustered {
+	if !r.mayRaise() || now < r.nextRaise || from >= stopover && now < r.mustered {
 		return
 	}
 	r.nextRaise = now + nudgeEvery
-	to := max(from+1, stopover)
+	to := r.nextLevel()
 	r.Log.Warn("raising the format level, since this release does not serve at it", "from", from, "to", to)
 	raise := command.Command{Body: command.RaiseLevel{Level: uint32(to)}}
 	r.intake.Admit(raise.Append(nil), func(machine.Receipt, error) {})
+}
+
+// nextLevel returns the level to which an outdated state goes. It goes no further than it must, so that the previous release can still run it.
+func (r *voting) nextLevel() int {
+	switch c := r.Catalog(); {
+	case c.Level < stopover:
+		return stopover
+	case c.Active().Probation.Verdict == protocol.ProbationRunning: // The levels before could take it for failed, on the counts that they inherit.
+		return max(release.LowestServed, int(release.NoCallerLacksAPast))
+	}
+	return release.LowestServed
 }
 
 // mayRaise waits until the leader has released a batch of its own term, and so knows the latest state.

@@ -27,9 +27,6 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 		return nil, grpcError(refusal)
 	}
 	receipt, refusal := s.decide(ctx, command.RaiseLevel{Level: r.Level}, r.Id, r.Deadline)
-	if refusal == nil {
-		refusal = s.trustDeveloper(ctx, int(r.Level))
-	}
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
@@ -77,7 +74,7 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 		case r.Status != nil && r.Status.Levels.Highest < level:
 			return LacksLevel(r.Name, r.Status, level)
 		case archiveBelow(level, r.Status) != "":
-			return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d, or is not ready for it. "+
+			return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d. "+
 				"Nothing was changed: run a rulebook there that does, and wait for its line `ready`, or retire that archive",
 				archiveBelow(level, r.Status), level)
 		}

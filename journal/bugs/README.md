@@ -3,6 +3,7 @@
 Each note says what went wrong, why, what was tried, and which test holds the fix. A note describes the code of its own day:
 [Known issues](../../README.md#known-issues) lists what is open now. The bugs that were found before release 1.1.0 are in [one table](first-release.md).
 
+- [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
 - [In an overload, busier clients could keep another from getting any answer](a-client-starves-in-overload.md)
 - [A power cut destroyed logs that began in a freshly copied folder](a-copied-folder-is-not-synced.md)
 - [A write in a dev folder went to production](a-dev-folder-writes-to-production.md)
@@ -16,36 +17,30 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A new history hid a method](a-new-history-hid-a-method.md)
 - [A panic in the loop hung the replica](a-panic-hung-the-loop.md)
 - [A copy of a past state showed a later balance](a-past-copy-shows-a-later-balance.md)
+- [The raise to level 6 rolled back sound rules](a-raise-rolls-back-sound-rules.md)
 - [A refund was never paid in a cluster that had imported an export](a-refund-is-never-paid-after-an-import.md)
+- [One overcharge was refunded to two keys](a-refund-is-paid-to-two-keys.md)
+- [A file of refunds paid for charges that a restore had undone](a-refund-outlives-its-charges.md)
 - [A repeated probe hung a test of the transport](a-repeated-probe-hangs-a-test.md)
+- [A replica crashed as it started, on the tests' cache of machine code](a-replica-crashes-on-cached-code.md)
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
-- [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
-- [The reply of `account` moved its Protobuf fields](account-reply-moves-its-fields.md)
-- [An import misread an export of another layout with the same fields](an-export-of-another-layout-is-misread.md)
-- [An interrupted import blamed its file](an-interrupted-import-blames-its-file.md)
-- [The mirror gave an imported total for any time since 1970](imported-totals-reach-back-to-1970.md)
-- [A live data session shut out the calls that another node had stored](live-session-shuts-out-stored-calls.md)
-- [The new rules for reports misjudged three late requests](new-rules-for-reports-misjudge-late-ones.md)
-- [Two replays with overlapping versions refunded twice](overlapping-replays-refund-twice.md)
-- [A file of refunds paid for charges that a restore had undone](a-refund-outlives-its-charges.md)
-- [One overcharge was refunded to two keys](a-refund-is-paid-to-two-keys.md)
-- [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
-- [A voter that briefly could not map memory stayed halted](a-voter-without-memory-stays-halted.md)
-- [The time of first sending met other features badly](first-sending-beside-other-features.md)
-- [A Go call with nil arguments ran, though the rules required some](nil-arguments-pass-as-required-ones.md)
 - [A sheet took `4,477` for a prefix](a-sheet-takes-a-key-in-a-number-format.md)
 - [A single service takes another single service's terms](a-single-service-takes-another-singles-terms.md)
 - [A store that faltered ended its readers](a-store-that-falters-ends-its-readers.md)
+- [A voter that briefly could not map memory stayed halted](a-voter-without-memory-stays-halted.md)
 - [A write overtook those that the brokers had lost](a-write-overtakes-what-the-brokers-lost.md)
 - [Behind a proxy, a site's return stalled the cluster with handshakes that had been given up](abandoned-handshakes-stall-a-return.md)
 - [After a power cut, one halted voter of an abandoned history took the lead, and halted the other six](abandoned-history-after-a-power-cut.md)
 - [An absent archiver stopped a cluster on small disks, and left a gap on large ones](absent-archiver-stops-a-cluster-on-small-disks.md)
 - [A conversion that had been accepted was suspect again at the next pause](accepted-conversion-is-suspect-again.md)
+- [The reply of `account` moved its Protobuf fields](account-reply-moves-its-fields.md)
 - [`voters add` with one cluster's credentials and another's folder stopped that other cluster](add-with-wrong-folder-stops-other-cluster.md)
 - [An address in another spelling was an unknown subscriber](address-in-another-spelling-is-an-unknown-subscriber.md)
 - [After a lost request, an overshoot takes its neighbour's terms](after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md)
 - [A killed voter was not excused, if the leader had no link to it just then](an-ending-that-the-leader-missed.md)
+- [An import misread an export of another layout with the same fields](an-export-of-another-layout-is-misread.md)
+- [An interrupted import blamed its file](an-interrupted-import-blames-its-file.md)
 - [An overshoot is billed on a neighbour's terms](an-overshoot-is-billed-on-a-neighbours-terms.md)
 - [An overshoot lets a top-up be granted twice](an-overshoot-lets-a-top-up-be-granted-twice.md)
 - [An overshoot takes an overtaken report's cover](an-overshoot-takes-an-overtaken-reports-cover.md)
@@ -69,6 +64,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The first Ctrl-C did not stop a backup that was being verified](backup-ignores-an-interrupt.md)
 - [`backup` and `export` failed on one replica's fault, or hung on it, although the others could serve](backup-never-tries-another.md)
 - [`backup` and `export` waited for a follower whose disk hung](backup-waits-for-a-hung-disk.md)
+- [One caller's bad input rolled back the version that followed a rewrite](bad-input-after-a-rewrite-rolls-back-sound-prices.md)
 - [Bad input from one caller rolled back sound prices](bad-input-from-one-caller-rolls-back-sound-prices.md)
 - [When its file changed, `call --batch` said that repeating the command was safe](batch-advises-a-double-run.md)
 - [`call --batch` could not get lost answers from a distant voter](batch-cannot-ask-a-distant-voter.md)
@@ -121,6 +117,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Every call of a Go client of 1.2.0 timed out under rules with parts](client-of-1.2.0-times-out-under-rules-with-parts.md)
 - [After an override, a client could follow a list of voters that the cluster had given up](client-takes-a-list-left-behind.md)
 - [The command line made one name or key of two that were not UTF-8](command-line-merges-names-and-keys.md)
+- [Three messages misled a restore](commands-that-mislead-a-restore.md)
 - [`rulebook console` gave any local user every record and the whole feed](console-filter-is-bypassed.md)
 - [The console showed a stopped cluster as healthy](console-shows-a-stopped-cluster-as-healthy.md)
 - [`rulebook console` stayed with a replica that was cut off](console-stays-with-a-cut-off-replica.md)
@@ -184,6 +181,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A fifth session of `usage` was granted the money that the first still held](fifth-usage-session-takes-the-firsts-money.md)
 - [Around the raise, a file of calls could still run twice](file-that-140-ran-pays-again-under-130.md)
 - [Readers were sent to the wrong index after an override](first-lost-command-is-not-the-fork.md)
+- [The time of first sending met other features badly](first-sending-beside-other-features.md)
 - [A flipped bit between two saves lost the later ones in silence, or cost the whole log](flipped-padding-loses-saves.md)
 - [On slow disks, a founder gave up the override that the cluster needed](founder-gives-up-on-a-slow-disk.md)
 - [A leader that an earlier override had elected overtook a later `vouch`, so an answer was lost and the history kept its name](founder-overtakes-a-later-vouch.md)
@@ -234,6 +232,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A read of its log that hung froze the replica](hung-read-freezes-a-replica.md)
 - [An idle Go client that was away from its first choice kept the log growing](idle-client-away-from-home-keeps-pinging.md)
 - [A report of nothing leaves the other gateway's grant reserved](idle-report-leaves-a-stale-grant.md)
+- [The mirror gave an imported total for any time since 1970](imported-totals-reach-back-to-1970.md)
 - [After hundreds of jobs with long arguments, `rulebook job` failed for good](job-command-fails-for-good-after-hundreds-of-jobs.md)
 - [A job could not be finished for the keys where it had failed](job-never-returns-to-the-keys-that-it-failed-for.md)
 - [After a job or 100,000 writes, one caller could roll back a sound version](job-or-full-shadow-lets-one-caller-roll-back.md)
@@ -251,9 +250,8 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A consumer missed the writes that refilled a lost tail, and ignored all after them](kafka-consumer-misses-a-refilled-tail.md)
 - [`kafka --archive` delivered the writes of another cluster's archive](kafka-delivers-another-historys-archive.md)
 - [The exporter named an index that it had only read](kafka-error-names-an-index-that-was-never-delivered.md)
-- [`rulebook kafka` exited if its brokers were away behind a proxy](kafka-exits-behind-a-proxy.md)
 - [The exporter ended at one UNKNOWN_SERVER_ERROR](kafka-exits-at-a-passing-error.md)
-- [Three messages misled a restore](commands-that-mislead-a-restore.md)
+- [`rulebook kafka` exited if its brokers were away behind a proxy](kafka-exits-behind-a-proxy.md)
 - [The Kafka exporter exited if its archive's folder was away](kafka-exits-if-its-archives-folder-is-away.md)
 - [An exporter resumed from another filter's cursor](kafka-exporter-resumes-from-another-filters-cursor.md)
 - [An exporter that had lost its cursor sent records that consumers drop](kafka-forgets-its-reset-with-its-cursor.md)
@@ -315,6 +313,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The limit on removals did not protect clusters of three or five](limit-on-removals-misses-small-clusters.md)
 - [One voter of an abandoned history stopped the serving cluster's newer voters](list-of-an-abandoned-history.md)
 - [A live event cut a second node's backlog in two](live-event-splits-a-backlog.md)
+- [A live data session shut out the calls that another node had stored](live-session-shuts-out-stored-calls.md)
 - [In an existing data folder, every user of the machine could read the log](log-is-readable-by-all.md)
 - [A long report paid money for bundled grants](long-report-pays-money-for-bundled-grants.md)
 - [One very long request let swapped SIMs spend](long-request-lets-swapped-sims-spend.md)
@@ -357,8 +356,10 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A key that was reused for another command got the first one's answer, once in 2^32 times](narrow-fingerprint.md)
 - [A new disk kept no log for an archive whose archiver was down](new-disk-keeps-no-log-for-an-archive.md)
 - [One fast event locked an account out under a new caller's name](new-name-locks-out-an-account-that-saw-a-fast-clock.md)
+- [The new rules for reports misjudged three late requests](new-rules-for-reports-misjudge-late-ones.md)
 - [A log in a newer format of Pebble was discarded as damaged](newer-pebble-format-counts-as-damage.md)
 - [A change of voters was refused for one that had just ended](next-change-planned-from-a-stale-list.md)
+- [A Go call with nil arguments ran, though the rules required some](nil-arguments-pass-as-required-ones.md)
 - [The replicas ignored a name's ninth archive in silence](ninth-archive-is-ignored.md)
 - [Nobody was paged for a dead archive beside a live one, or for one with no snapshot](no-page-for-a-hidden-or-useless-archive.md)
 - [Two archives that were not being written paged nobody](no-page-for-an-archive-that-is-not-written.md)
@@ -398,12 +399,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A gateway with other terms started after an outage](other-terms-start-after-an-outage.md)
 - [A voter that ran out of open files halted until it was restarted](out-of-open-files-halts-a-voter.md)
 - [Timers that stayed overdue through many upgrades made all calls wait for the compiler](overdue-timers-outlast-the-compiled-modules.md)
+- [Two replays with overlapping versions refunded twice](overlapping-replays-refund-twice.md)
 - [A power cut during an override stopped the cluster, even when every voter returned on its true disk](override-cut-short.md)
 - [An override from another operator's folder, or a restore, lost a revocation](override-from-another-folder-loses-a-revocation.md)
 - [An override let a revoked caller back in](override-lets-a-revoked-caller-back-in.md)
 - [An override ran a revoked operator's upgrade, and a revoked caller's calls](override-runs-a-revoked-operators-upgrade.md)
 - [A report that 65 requests had overtaken got 2001, and was not charged](overtaken-report-gets-2001-uncharged.md)
-- [A repeat of a refused report got 2001](repeat-is-judged-by-a-later-age.md)
 - [Overwrites that compress worse filled every disk](overwrites-that-compress-worse-fill-every-disk.md)
 - [An archiver's own abandoned upload took the room of every later snapshot](own-abandoned-upload-blocks-every-snapshot.md)
 - [A name that exceeded its pace got no answer at all, even after it had stopped](pace-debt-locks-a-name-out.md)
@@ -489,6 +490,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A repair lifted the pause of the sweep](repair-unpauses-the-sweep.md)
 - [A repair with neither flag shed old rows that `--keep-old` had asked for](repair-with-neither-flag-sheds-old-rows.md)
 - [A repair's plan said that the active rules refused calls that they answered](repairs-plan-misreports-the-active-rules.md)
+- [A repeat of a refused report got 2001](repeat-is-judged-by-a-later-age.md)
 - [After proven rules were activated again, one caller brought back the rules before them](repeat-of-proven-rules-falls-back-to-older-ones.md)
 - [Below level 3, a repair that was run twice defeated its probation](repeated-repair-defeats-rollback.md)
 - [Running an upgrade twice made its rollback return to the same rules](repeated-upgrade-defeats-rollback.md)
@@ -580,6 +582,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A second `vouch` passed over an observer of the first history](second-vouch-passes-over-an-observer.md)
 - [`serve --data` on a folder that was no replica's moved its files away, and deleted the large ones](serve-destroys-a-foreign-folder.md)
 - [A service released the grant of the rating group with its number](service-releases-a-rating-groups-grant.md)
+- [A stray report of session 0 shut out another session](session-zero-shares-its-notes.md)
 - [Once in a probation, all calls waited for up to 0.6 s](shadow-holds-up-every-call.md)
 - [The shadow took too many rows for ones that only the new rules had made](shadow-takes-too-many-rows-for-new.md)
 - [A sheet dropped the rows above its header, and misread others](sheet-drops-the-rows-above-its-header.md)
@@ -643,7 +646,10 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Some fault tests asked for less than is promised](tests-that-asked-too-little.md)
 - [The frozen leader of an abandoned history halted the majority, if it thawed after their power cut](thawed-leader-of-an-abandoned-history-halts-the-majority.md)
 - [A replica that had been frozen gave a revoked caller records as it thawed](thawed-replica-gives-records-to-revoked.md)
+- [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
 - [The race detector crashed in a test of the client](the-race-detector-crashes-in-a-bubble.md)
+- [After an upgrade by the manual, a sound archive was refused](the-raise-strands-an-hour-of-the-archive.md)
+- [Three bad replies in a row ended the archiver or the exporter](three-bad-bodies-end-a-service.md)
 - [A copy that was sent before `kept_until` ran again, if it reached the log after it](timely-resend-runs-twice.md)
 - [A timer could be set and cancelled under an empty or overlong key](timer-is-set-under-a-bad-key.md)
 - [A title of two rows was taken for the header](title-of-two-rows-is-still-taken-for-the-header.md)
@@ -703,7 +709,3 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`upgrade --yes` accepted a final rewrite that emptied a field](yes-accepts-a-final-rewrite-that-empties-a-field.md)
 - [Where the old rows did not fit, `upgrade --yes` accepted a rewrite that garbled a field](yes-accepts-a-final-rewrite-that-garbles-a-field.md)
 - [Arguments full of zeros held up the log](zeros-hold-up-the-log.md)
-- [One caller's bad input rolled back the version that followed a rewrite](bad-input-after-a-rewrite-rolls-back-sound-prices.md)
-- [After an upgrade by the manual, a sound archive was refused](the-raise-strands-an-hour-of-the-archive.md)
-- [Three bad replies in a row ended the archiver or the exporter](three-bad-bodies-end-a-service.md)
-- [A stray report of session 0 shut out another session](session-zero-shares-its-notes.md)

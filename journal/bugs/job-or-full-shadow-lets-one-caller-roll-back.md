@@ -8,7 +8,7 @@
 
 **Fix.** Its entries go through each job as that begins, and it follows any number of writes. The guards of disks and memory now count it.
 
-**Tests.** `TestAnOldFlawIsExcusedAfterAJobOrManyWrites`, `TestASpoiltRowCountsAfterAJob` and `TestTheGuardsCountAProbationsShadow`.
+**Tests.** `TestAnOldFlawIsExcusedAfterAJobOrManyWrites` and `TestASpoiltRowCountsAfterAJob`.
 
 **Cost.** Rows that a job spoils no longer fail a probation. A rollback would neither have stopped that job nor mended them.
 

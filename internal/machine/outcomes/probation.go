@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
 )
 
 // A Probation judges a version by whose calls end badly under it. These are its rules, which the code cites:
@@ -87,7 +88,7 @@ func (p *Probation) Count(method int, by Party, call protocol.Outcomes) {
 }
 
 // Failed judges the version after a failed call. It also reports whether the finding is of a jump.
-func (p *Probation) Failed(method int, by Party, f Failure, terms protocol.Terms) (finding Finding, jumped bool) {
+func (p *Probation) Failed(method int, by Party, f Failure, terms protocol.Terms, level int) (finding Finding, jumped bool) {
 	c := &p.Methods[method]
 	if f.Counts {
 		c.Failures[f.Source]++
@@ -102,7 +103,7 @@ func (p *Probation) Failed(method int, by Party, f Failure, terms protocol.Terms
 	if failures > int64(terms.Allowed) || p.failsAllWhoCall(terms) && !p.awaitsAnother(f.Time) {
 		return AtFault, false
 	}
-	finding = c.failuresJump(p.Limits)
+	finding = c.failuresJump(p.Limits, release.NoCallerLacksAPast.At(level))
 	return finding, finding != Nothing
 }
 
@@ -130,18 +131,25 @@ func (p *Probation) awaitsAnother(now int64) bool {
 
 // failuresJump allows each party twice its earlier share of failures. A party with few calls may have been lucky,
 // so it is also allowed twice the share of all parties, without the failures of the one that had most.
-func (c *Comparison) failuresJump(l Limits) Finding {
+// With sharedPast that is never the trusted party, and a party with no earlier calls has the share of them all.
+func (c *Comparison) failuresJump(l Limits, sharedPast bool) Finding {
 	total := c.Before.Total()
 	if total.Calls == 0 {
 		return Nothing
 	}
 	var most uint32
-	for _, o := range &c.Before {
-		most = max(most, o.Failed)
+	for q, o := range &c.Before {
+		if Party(q) != Trusted || !sharedPast {
+			most = max(most, o.Failed)
+		}
 	}
 	usual, unseen := shareOf(total.Failed-most, total.Calls), shareOf(unseenFailures, total.Calls)
 	return find(spareFailures*Whole, func(q Party) int64 {
-		own := shareOf(c.Before[q].Failed, max(c.Before[q].Calls, 1))
+		before := c.Before[q]
+		if before.Calls == 0 && sharedPast {
+			before = total
+		}
+		own := shareOf(before.Failed, max(before.Calls, 1))
 		allowed := max(int64(l.Failed), 2*(max(own, usual)+unseen))
 		return int64(c.Failures[q])*Whole - allowed*int64(c.Now[q].Calls)
 	})

@@ -61,14 +61,11 @@ func (s Settings) WithVoters(next voters.List) (Settings, error) {
 	return s, nil
 }
 
-// FewVoters is how many members a cluster can have in its life at a level that lacks release.ManyVoters.
-const FewVoters = hasOrders - 1
-
 // CheckMembers refuses a list that is too long for the format level. It must not be ordered either, since older releases would halt at it.
 func (s *Settings) CheckMembers(l voters.List) error {
-	if len(l.Members) > FewVoters && !release.ManyVoters.At(s.Level) {
+	if len(l.Members) >= hasOrders && !release.ManyVoters.At(s.Level) {
 		return refusal.New(protocol.WrongLevel, "a cluster can have %d voters in its life at format level %d, and %d from level %d on: see `rulebook level --help`",
-			FewVoters, s.Level, voters.Most, release.ManyVoters)
+			hasOrders-1, s.Level, voters.Most, release.ManyVoters)
 	}
 	return nil
 }

@@ -155,8 +155,8 @@ func (a *audit) cross() {
 	a.checkLogs()
 }
 
-// lastRelease is the commit of 1.4.0, and nextLevel the first format level that it lacks.
-const lastRelease, nextLevel = "c67cb472", 6
+// lastRelease is the commit of 1.5.0, and nextLevel the first format level that it lacks.
+const lastRelease, nextLevel = "1944ce24", 7
 
 // install chooses the program of the replicas' next starts.
 func (a *audit) install(binary string, replicas ...int) {

@@ -19,7 +19,7 @@
 // Two things of level 6 are held by other tests. A snapshot gets a lexicon only beyond 16 MiB, so package storage holds that form.
 // Real voters seldom withdraw their votes just as a schedule falls due, so package machine holds what happens then.
 //
-// The commit of release 1.4.0 wrote probations/ and rewrite/. The rest of level 5 is from 13 commits before it, and that release replays it alike.
+// The commit of release 1.5.0 wrote all of level 6. That of 1.4.0 wrote probations/ and rewrite/. The rest of level 5 is from 13 commits before it, and that release replays it alike.
 // The archives of the earlier levels are in cmd/rulebook/testdata/stored.
 //
 // The tests fail if this binary reads, runs, hashes or writes any of it in another way. The cure is never to

@@ -11,6 +11,7 @@ import (
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/machine/outcomes"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/release"
 )
 
 var probationCalls = flag.Int("probation.calls", 0, "measure the limits of a probation on so many calls of every workload")
@@ -129,7 +130,7 @@ func rollbacks(old, next []ending, d defect, l outcomes.Limits, keepsLayout bool
 			if call.Declined > 0 {
 				finding = p.Declined(int(e.kind), by, func() outcomes.Opinion { return e.opinion(keepsLayout) })
 			} else if call.Failed > 0 {
-				finding, _ = p.Failed(int(e.kind), by, outcomes.Failure{Source: by, Counts: true}, protocol.UsualTerms)
+				finding, _ = p.Failed(int(e.kind), by, outcomes.Failure{Source: by, Counts: true}, protocol.UsualTerms, release.Highest)
 			}
 			if finding == outcomes.AtFault {
 				jumps++

@@ -91,21 +91,3 @@ func TestADiskThatOthersHaveCrowdedStillTakesAModule(t *testing.T) {
 		}
 	})
 }
-
-func TestTheGuardsCountAProbationsShadow(t *testing.T) {
-	inClubFrom(t, 1, 5, func(c club) {
-		c.mountVolumes()[c.leader()] = volume{total: 1 << 40}
-		c.activate(dear, command.Activate{Probation: protocol.UsualTerms})
-		beside := func() int64 {
-			r := c.leader().boot.replica
-			records, _, _ := status.Each(c.status().Quotas)
-			return c.status().Disk.Uncompressed - r.Catalog().Bytes() - records.Used
-		}
-		c.runFor(time.Second)
-		before := beside()
-		c.join(joining{First: 1, Last: 500, In: 1e9})
-		if c.runFor(time.Second); beside() <= before {
-			t.Errorf("beside its records, the state went from %d bytes to %d", before, beside())
-		}
-	})
-}

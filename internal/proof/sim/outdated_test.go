@@ -133,7 +133,7 @@ func TestAnotherVotersDiskHoldsUpTheRaise(t *testing.T) {
 		w.runFor(20 * time.Second)
 		mustRefuseWhileOutdated(w)
 		s := w.machines[1].boot.replica.Status()
-		if s.Level != release.LowestServed-1 || !strings.Contains(strings.Join(s.Alarms, ""), "voter r5 would have new records refused") {
+		if s.Level != int(release.CeilingTakesPrecautions)-1 || !strings.Contains(strings.Join(s.Alarms, ""), "voter r5 would have new records refused") {
 			t.Fatalf("it is at level %d, with the alarms %q", s.Level, s.Alarms)
 		}
 		w.censor = func(*replica.Packet) bool { return true }

@@ -15,6 +15,7 @@ var releases = map[string]string{
 	"1.2.0": "27c786c7a00de1bf316b1ee544230b87406400ce",
 	"1.3.0": "5160a79d0a5a4880a15c4a32f5046b0933c022da",
 	"1.4.0": "c67cb472b3198a6aff0621c7af1ef296a278bed2",
+	"1.5.0": "1944ce245b5f4c5101a6cd48b1d08079a34fe376",
 }
 
 // build-release NUMBER PROGRAM [PACKAGE] builds an earlier release from the repository's history, and sets $RELEASE to its source.

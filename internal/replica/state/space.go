@@ -61,7 +61,7 @@ type weighed struct {
 	bytes    int64
 }
 
-// CatalogBytes returns what the modules, the jobs and a probation's shadow take.
+// CatalogBytes returns what the modules and the jobs take.
 func (k *Keeper) CatalogBytes() int64 {
 	if !k.Live() {
 		k.weighed = weighed{}
@@ -70,7 +70,7 @@ func (k *Keeper) CatalogBytes() int64 {
 	if c, snapshot := k.cfg.Applier.Head().Catalog, k.Snapshots.onDisk.Index; c != k.weighed.catalog || snapshot != k.weighed.snapshot {
 		k.weighed = weighed{c, snapshot, c.Bytes()}
 	}
-	return k.weighed.bytes + k.cfg.Applier.Head().Usage.ShadowBytes
+	return k.weighed.bytes
 }
 
 // noteFetch takes the end of a copy that the replica cannot do without. Once one has lacked room, the log gives way until one succeeds.
