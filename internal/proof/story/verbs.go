@@ -171,8 +171,10 @@ func dispute(ts *testscript.TestScript, _ bool, args []string) {
 		if ts.Exec("rulebook", slices.Concat([]string{"call", "--timeout", "3s"}, args)...) == nil {
 			ts.Fatalf("the call was answered")
 		}
-		if strings.Contains(outputOf(ts, "rulebook", "status"), "no majority gets the same results") {
-			return
+		for sent := time.Now(); time.Since(sent) < Patience/4; time.Sleep(100 * time.Millisecond) {
+			if strings.Contains(outputOf(ts, "rulebook", "status"), "no majority gets the same results") {
+				return
+			}
 		}
 	}
 	ts.Fatalf("no replica raised the alarm")
