@@ -1738,7 +1738,8 @@ type Description struct {
 	Layout  uint32                 `protobuf:"varint,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	Methods []*Method              `protobuf:"bytes,5,rep,name=methods,proto3" json:"methods,omitempty"`
 	// The whole description, as the module gave it.
-	Encoded       []byte `protobuf:"bytes,6,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	Encoded       []byte       `protobuf:"bytes,6,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	Events        []*EventType `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1815,6 +1816,66 @@ func (x *Description) GetEncoded() []byte {
 	return nil
 }
 
+func (x *Description) GetEvents() []*EventType {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+type EventType struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The type of its value, written as a method's reply is.
+	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventType) Reset() {
+	*x = EventType{}
+	mi := &file_rulebook_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventType) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventType) ProtoMessage() {}
+
+func (x *EventType) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventType.ProtoReflect.Descriptor instead.
+func (*EventType) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *EventType) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EventType) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 type Method struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1831,7 +1892,7 @@ type Method struct {
 
 func (x *Method) Reset() {
 	*x = Method{}
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1904,7 @@ func (x *Method) String() string {
 func (*Method) ProtoMessage() {}
 
 func (x *Method) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1917,7 @@ func (x *Method) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Method.ProtoReflect.Descriptor instead.
 func (*Method) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{17}
+	return file_rulebook_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Method) GetName() string {
@@ -1909,7 +1970,7 @@ type VersionsRequest struct {
 
 func (x *VersionsRequest) Reset() {
 	*x = VersionsRequest{}
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1982,7 @@ func (x *VersionsRequest) String() string {
 func (*VersionsRequest) ProtoMessage() {}
 
 func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +1995,7 @@ func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsRequest.ProtoReflect.Descriptor instead.
 func (*VersionsRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{18}
+	return file_rulebook_proto_rawDescGZIP(), []int{19}
 }
 
 type VersionList struct {
@@ -1949,7 +2010,7 @@ type VersionList struct {
 
 func (x *VersionList) Reset() {
 	*x = VersionList{}
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2022,7 @@ func (x *VersionList) String() string {
 func (*VersionList) ProtoMessage() {}
 
 func (x *VersionList) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2035,7 @@ func (x *VersionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionList.ProtoReflect.Descriptor instead.
 func (*VersionList) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{19}
+	return file_rulebook_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VersionList) GetIndex() uint64 {
@@ -2029,7 +2090,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2102,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2115,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{20}
+	return file_rulebook_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Version) GetNumber() uint32 {
@@ -2208,7 +2269,7 @@ type Probation struct {
 
 func (x *Probation) Reset() {
 	*x = Probation{}
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2281,7 @@ func (x *Probation) String() string {
 func (*Probation) ProtoMessage() {}
 
 func (x *Probation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2294,7 @@ func (x *Probation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probation.ProtoReflect.Descriptor instead.
 func (*Probation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{21}
+	return file_rulebook_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Probation) GetWindow() uint32 {
@@ -2313,7 +2374,7 @@ type Jump struct {
 
 func (x *Jump) Reset() {
 	*x = Jump{}
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2386,7 @@ func (x *Jump) String() string {
 func (*Jump) ProtoMessage() {}
 
 func (x *Jump) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2399,7 @@ func (x *Jump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jump.ProtoReflect.Descriptor instead.
 func (*Jump) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{22}
+	return file_rulebook_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Jump) GetMethod() string {
@@ -2381,7 +2442,7 @@ type OutcomeCounts struct {
 
 func (x *OutcomeCounts) Reset() {
 	*x = OutcomeCounts{}
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2454,7 @@ func (x *OutcomeCounts) String() string {
 func (*OutcomeCounts) ProtoMessage() {}
 
 func (x *OutcomeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2467,7 @@ func (x *OutcomeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeCounts.ProtoReflect.Descriptor instead.
 func (*OutcomeCounts) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{23}
+	return file_rulebook_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OutcomeCounts) GetCalls() uint32 {
@@ -2438,7 +2499,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2511,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2524,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{24}
+	return file_rulebook_proto_rawDescGZIP(), []int{25}
 }
 
 type StatusReply struct {
@@ -2476,7 +2537,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2549,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2562,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{25}
+	return file_rulebook_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusReply) GetJson() string {
@@ -2527,7 +2588,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2600,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2613,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{26}
+	return file_rulebook_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Chunk) GetModule() string {
@@ -2591,7 +2652,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2664,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2677,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{27}
+	return file_rulebook_proto_rawDescGZIP(), []int{28}
 }
 
 type ProgressRequest struct {
@@ -2629,7 +2690,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2702,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2715,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{28}
+	return file_rulebook_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProgressRequest) GetModule() string {
@@ -2683,7 +2744,7 @@ type ProgressReply struct {
 
 func (x *ProgressReply) Reset() {
 	*x = ProgressReply{}
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2756,7 @@ func (x *ProgressReply) String() string {
 func (*ProgressReply) ProtoMessage() {}
 
 func (x *ProgressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2769,7 @@ func (x *ProgressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReply.ProtoReflect.Descriptor instead.
 func (*ProgressReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{29}
+	return file_rulebook_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProgressReply) GetActive() *Version {
@@ -2780,7 +2841,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2853,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2866,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{30}
+	return file_rulebook_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Schedule) GetAt() int64 {
@@ -2886,7 +2947,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2959,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2972,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{31}
+	return file_rulebook_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Staged) GetSize() uint32 {
@@ -2966,7 +3027,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3039,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3052,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{32}
+	return file_rulebook_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Vote) GetReplica() string {
@@ -3053,7 +3114,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3126,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3139,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{33}
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Migration) GetVersion() uint32 {
@@ -3184,7 +3245,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3257,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3270,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{34}
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Activation) GetModule() string {
@@ -3295,7 +3356,7 @@ type Activated struct {
 
 func (x *Activated) Reset() {
 	*x = Activated{}
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3368,7 @@ func (x *Activated) String() string {
 func (*Activated) ProtoMessage() {}
 
 func (x *Activated) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3381,7 @@ func (x *Activated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activated.ProtoReflect.Descriptor instead.
 func (*Activated) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{35}
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Activated) GetIndex() uint64 {
@@ -3359,7 +3420,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3432,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3445,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RollbackRequest) GetReplaces() uint32 {
@@ -3427,7 +3488,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3500,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3513,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SteerRequest) GetAction() Action {
@@ -3485,7 +3546,7 @@ type SteerReply struct {
 
 func (x *SteerReply) Reset() {
 	*x = SteerReply{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3558,7 @@ func (x *SteerReply) String() string {
 func (*SteerReply) ProtoMessage() {}
 
 func (x *SteerReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3571,7 @@ func (x *SteerReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerReply.ProtoReflect.Descriptor instead.
 func (*SteerReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SteerReply) GetIndex() uint64 {
@@ -3533,7 +3594,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3606,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3619,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListRequest) GetJobId() string {
@@ -3585,7 +3646,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3658,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3671,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListReply) GetJson() string {
@@ -3638,7 +3699,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3711,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3724,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *JobRequest) GetName() string {
@@ -3721,7 +3782,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3794,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3807,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -3782,7 +3843,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3855,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3868,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -3841,7 +3902,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3914,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3927,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevokeReply) GetIndex() uint64 {
@@ -3889,7 +3950,7 @@ type SetRelaysRequest struct {
 
 func (x *SetRelaysRequest) Reset() {
 	*x = SetRelaysRequest{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +3962,7 @@ func (x *SetRelaysRequest) String() string {
 func (*SetRelaysRequest) ProtoMessage() {}
 
 func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +3975,7 @@ func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysRequest.ProtoReflect.Descriptor instead.
 func (*SetRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetRelaysRequest) GetCalls() []string {
@@ -3948,7 +4009,7 @@ type SetRelaysReply struct {
 
 func (x *SetRelaysReply) Reset() {
 	*x = SetRelaysReply{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4021,7 @@ func (x *SetRelaysReply) String() string {
 func (*SetRelaysReply) ProtoMessage() {}
 
 func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4034,7 @@ func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysReply.ProtoReflect.Descriptor instead.
 func (*SetRelaysReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetRelaysReply) GetIndex() uint64 {
@@ -3997,7 +4058,7 @@ type TrustRequest struct {
 
 func (x *TrustRequest) Reset() {
 	*x = TrustRequest{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4070,7 @@ func (x *TrustRequest) String() string {
 func (*TrustRequest) ProtoMessage() {}
 
 func (x *TrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4083,7 @@ func (x *TrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustRequest.ProtoReflect.Descriptor instead.
 func (*TrustRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TrustRequest) GetName() string {
@@ -4066,7 +4127,7 @@ type SetPatienceRequest struct {
 
 func (x *SetPatienceRequest) Reset() {
 	*x = SetPatienceRequest{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4078,7 +4139,7 @@ func (x *SetPatienceRequest) String() string {
 func (*SetPatienceRequest) ProtoMessage() {}
 
 func (x *SetPatienceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4091,7 +4152,7 @@ func (x *SetPatienceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPatienceRequest.ProtoReflect.Descriptor instead.
 func (*SetPatienceRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetPatienceRequest) GetPatience() string {
@@ -4125,7 +4186,7 @@ type SetPatienceReply struct {
 
 func (x *SetPatienceReply) Reset() {
 	*x = SetPatienceReply{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4198,7 @@ func (x *SetPatienceReply) String() string {
 func (*SetPatienceReply) ProtoMessage() {}
 
 func (x *SetPatienceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4211,7 @@ func (x *SetPatienceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPatienceReply.ProtoReflect.Descriptor instead.
 func (*SetPatienceReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetPatienceReply) GetIndex() uint64 {
@@ -4175,7 +4236,7 @@ type SetQuotasRequest struct {
 
 func (x *SetQuotasRequest) Reset() {
 	*x = SetQuotasRequest{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4187,7 +4248,7 @@ func (x *SetQuotasRequest) String() string {
 func (*SetQuotasRequest) ProtoMessage() {}
 
 func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4200,7 +4261,7 @@ func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetQuotasRequest) GetRecordBytes() int64 {
@@ -4249,7 +4310,7 @@ type SetQuotasReply struct {
 
 func (x *SetQuotasReply) Reset() {
 	*x = SetQuotasReply{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4322,7 @@ func (x *SetQuotasReply) String() string {
 func (*SetQuotasReply) ProtoMessage() {}
 
 func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4335,7 @@ func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
 func (*SetQuotasReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetQuotasReply) GetIndex() uint64 {
@@ -4303,7 +4364,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4376,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4389,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RaiseLevelRequest) GetLevel() uint32 {
@@ -4361,7 +4422,7 @@ type RaiseLevelReply struct {
 
 func (x *RaiseLevelReply) Reset() {
 	*x = RaiseLevelReply{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4434,7 @@ func (x *RaiseLevelReply) String() string {
 func (*RaiseLevelReply) ProtoMessage() {}
 
 func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4447,7 @@ func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelReply.ProtoReflect.Descriptor instead.
 func (*RaiseLevelReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RaiseLevelReply) GetIndex() uint64 {
@@ -4419,7 +4480,7 @@ type ChangeVotersRequest struct {
 
 func (x *ChangeVotersRequest) Reset() {
 	*x = ChangeVotersRequest{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4492,7 @@ func (x *ChangeVotersRequest) String() string {
 func (*ChangeVotersRequest) ProtoMessage() {}
 
 func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4505,7 @@ func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeVotersRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ChangeVotersRequest) GetStep() string {
@@ -4520,7 +4581,7 @@ type ChangeVotersReply struct {
 
 func (x *ChangeVotersReply) Reset() {
 	*x = ChangeVotersReply{}
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4593,7 @@ func (x *ChangeVotersReply) String() string {
 func (*ChangeVotersReply) ProtoMessage() {}
 
 func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4606,7 @@ func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersReply.ProtoReflect.Descriptor instead.
 func (*ChangeVotersReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{55}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ChangeVotersReply) GetJson() string {
@@ -4565,7 +4626,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4638,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4651,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{56}
+	return file_rulebook_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -4635,7 +4696,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4708,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4721,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{57}
+	return file_rulebook_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -4758,7 +4819,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4770,7 +4831,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4783,7 +4844,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{58}
+	return file_rulebook_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -4831,7 +4892,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4843,7 +4904,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4856,7 +4917,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{59}
+	return file_rulebook_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Plan) GetJson() string {
@@ -4875,7 +4936,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +4948,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +4961,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{60}
+	return file_rulebook_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -4918,7 +4979,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +4991,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5004,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{61}
+	return file_rulebook_proto_rawDescGZIP(), []int{62}
 }
 
 type PostPlanReply struct {
@@ -4954,7 +5015,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4966,7 +5027,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4979,7 +5040,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{62}
+	return file_rulebook_proto_rawDescGZIP(), []int{63}
 }
 
 type BackupRequest struct {
@@ -4992,7 +5053,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5004,7 +5065,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5017,7 +5078,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{63}
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -5037,7 +5098,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5110,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5123,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{64}
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -5081,7 +5142,7 @@ type RevokeFirstRequest struct {
 
 func (x *RevokeFirstRequest) Reset() {
 	*x = RevokeFirstRequest{}
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5093,7 +5154,7 @@ func (x *RevokeFirstRequest) String() string {
 func (*RevokeFirstRequest) ProtoMessage() {}
 
 func (x *RevokeFirstRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5106,7 +5167,7 @@ func (x *RevokeFirstRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeFirstRequest.ProtoReflect.Descriptor instead.
 func (*RevokeFirstRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{65}
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RevokeFirstRequest) GetNames() []string {
@@ -5124,7 +5185,7 @@ type RevokeFirstReply struct {
 
 func (x *RevokeFirstReply) Reset() {
 	*x = RevokeFirstReply{}
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5136,7 +5197,7 @@ func (x *RevokeFirstReply) String() string {
 func (*RevokeFirstReply) ProtoMessage() {}
 
 func (x *RevokeFirstReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,7 +5210,7 @@ func (x *RevokeFirstReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeFirstReply.ProtoReflect.Descriptor instead.
 func (*RevokeFirstReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{66}
+	return file_rulebook_proto_rawDescGZIP(), []int{67}
 }
 
 type VouchRequest struct {
@@ -5164,7 +5225,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5176,7 +5237,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5189,7 +5250,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{67}
+	return file_rulebook_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -5214,7 +5275,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5287,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5300,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{68}
+	return file_rulebook_proto_rawDescGZIP(), []int{69}
 }
 
 type ResolveRequest struct {
@@ -5252,7 +5313,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5325,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5277,7 +5338,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{69}
+	return file_rulebook_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ResolveRequest) GetAcceptLoss() bool {
@@ -5295,7 +5356,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +5368,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5320,7 +5381,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{70}
+	return file_rulebook_proto_rawDescGZIP(), []int{71}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -5334,7 +5395,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5346,7 +5407,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5359,7 +5420,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{71}
+	return file_rulebook_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -5388,7 +5449,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5400,7 +5461,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5413,7 +5474,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{72}
+	return file_rulebook_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -5445,7 +5506,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5457,7 +5518,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5470,7 +5531,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{73}
+	return file_rulebook_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -5519,7 +5580,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5531,7 +5592,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5544,7 +5605,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{74}
+	return file_rulebook_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -5571,7 +5632,7 @@ type ReleasedRequest struct {
 
 func (x *ReleasedRequest) Reset() {
 	*x = ReleasedRequest{}
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5583,7 +5644,7 @@ func (x *ReleasedRequest) String() string {
 func (*ReleasedRequest) ProtoMessage() {}
 
 func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5596,7 +5657,7 @@ func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedRequest.ProtoReflect.Descriptor instead.
 func (*ReleasedRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{75}
+	return file_rulebook_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReleasedRequest) GetAfter() *LogPosition {
@@ -5638,7 +5699,7 @@ type ReleasedLog struct {
 
 func (x *ReleasedLog) Reset() {
 	*x = ReleasedLog{}
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5650,7 +5711,7 @@ func (x *ReleasedLog) String() string {
 func (*ReleasedLog) ProtoMessage() {}
 
 func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5663,7 +5724,7 @@ func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedLog.ProtoReflect.Descriptor instead.
 func (*ReleasedLog) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{76}
+	return file_rulebook_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReleasedLog) GetCluster() string {
@@ -5799,7 +5860,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5811,7 +5872,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5824,7 +5885,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{77}
+	return file_rulebook_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ArchiveReport) GetName() string {
@@ -5895,7 +5956,7 @@ type OutletRequest struct {
 
 func (x *OutletRequest) Reset() {
 	*x = OutletRequest{}
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5907,7 +5968,7 @@ func (x *OutletRequest) String() string {
 func (*OutletRequest) ProtoMessage() {}
 
 func (x *OutletRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5920,7 +5981,7 @@ func (x *OutletRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutletRequest.ProtoReflect.Descriptor instead.
 func (*OutletRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{78}
+	return file_rulebook_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *OutletRequest) GetKind() OutletKind {
@@ -5955,7 +6016,7 @@ type OutletReply struct {
 
 func (x *OutletReply) Reset() {
 	*x = OutletReply{}
-	mi := &file_rulebook_proto_msgTypes[79]
+	mi := &file_rulebook_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5967,7 +6028,7 @@ func (x *OutletReply) String() string {
 func (*OutletReply) ProtoMessage() {}
 
 func (x *OutletReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[79]
+	mi := &file_rulebook_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5980,7 +6041,7 @@ func (x *OutletReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutletReply.ProtoReflect.Descriptor instead.
 func (*OutletReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{79}
+	return file_rulebook_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *OutletReply) GetFound() bool {
@@ -6006,7 +6067,7 @@ type RetireArchiveRequest struct {
 
 func (x *RetireArchiveRequest) Reset() {
 	*x = RetireArchiveRequest{}
-	mi := &file_rulebook_proto_msgTypes[80]
+	mi := &file_rulebook_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6018,7 +6079,7 @@ func (x *RetireArchiveRequest) String() string {
 func (*RetireArchiveRequest) ProtoMessage() {}
 
 func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[80]
+	mi := &file_rulebook_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6031,7 +6092,7 @@ func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RetireArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{80}
+	return file_rulebook_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RetireArchiveRequest) GetName() string {
@@ -6051,7 +6112,7 @@ type RetireArchiveReply struct {
 
 func (x *RetireArchiveReply) Reset() {
 	*x = RetireArchiveReply{}
-	mi := &file_rulebook_proto_msgTypes[81]
+	mi := &file_rulebook_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6063,7 +6124,7 @@ func (x *RetireArchiveReply) String() string {
 func (*RetireArchiveReply) ProtoMessage() {}
 
 func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[81]
+	mi := &file_rulebook_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6076,7 +6137,7 @@ func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveReply.ProtoReflect.Descriptor instead.
 func (*RetireArchiveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{81}
+	return file_rulebook_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RetireArchiveReply) GetKnown() bool {
@@ -6101,7 +6162,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[82]
+	mi := &file_rulebook_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6113,7 +6174,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[82]
+	mi := &file_rulebook_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6126,7 +6187,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{82}
+	return file_rulebook_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -6158,7 +6219,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[83]
+	mi := &file_rulebook_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6170,7 +6231,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[83]
+	mi := &file_rulebook_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6183,7 +6244,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{83}
+	return file_rulebook_proto_rawDescGZIP(), []int{84}
 }
 
 type RejoinRequest struct {
@@ -6194,7 +6255,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[84]
+	mi := &file_rulebook_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6206,7 +6267,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[84]
+	mi := &file_rulebook_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6219,7 +6280,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{84}
+	return file_rulebook_proto_rawDescGZIP(), []int{85}
 }
 
 type RejoinReply struct {
@@ -6232,7 +6293,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[85]
+	mi := &file_rulebook_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6244,7 +6305,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[85]
+	mi := &file_rulebook_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6257,7 +6318,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{85}
+	return file_rulebook_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -6416,14 +6477,18 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06events\x18\a \x03(\v2\x12.rulebook.v1.EventR\x06events\"A\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe2\x01\n" +
 	"\vDescription\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12\x16\n" +
 	"\x06layout\x18\x04 \x01(\rR\x06layout\x12-\n" +
 	"\amethods\x18\x05 \x03(\v2\x13.rulebook.v1.MethodR\amethods\x12\x18\n" +
-	"\aencoded\x18\x06 \x01(\fR\aencoded\"\x9b\x01\n" +
+	"\aencoded\x18\x06 \x01(\fR\aencoded\x12.\n" +
+	"\x06events\x18\a \x03(\v2\x16.rulebook.v1.EventTypeR\x06events\"5\n" +
+	"\tEventType\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x9b\x01\n" +
 	"\x06Method\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03doc\x18\x02 \x01(\tR\x03doc\x12\x1b\n" +
@@ -6828,7 +6893,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -6850,211 +6915,213 @@ var file_rulebook_proto_goTypes = []any{
 	(*EntryStep)(nil),            // 17: rulebook.v1.EntryStep
 	(*DescribeRequest)(nil),      // 18: rulebook.v1.DescribeRequest
 	(*Description)(nil),          // 19: rulebook.v1.Description
-	(*Method)(nil),               // 20: rulebook.v1.Method
-	(*VersionsRequest)(nil),      // 21: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),          // 22: rulebook.v1.VersionList
-	(*Version)(nil),              // 23: rulebook.v1.Version
-	(*Probation)(nil),            // 24: rulebook.v1.Probation
-	(*Jump)(nil),                 // 25: rulebook.v1.Jump
-	(*OutcomeCounts)(nil),        // 26: rulebook.v1.OutcomeCounts
-	(*StatusRequest)(nil),        // 27: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),          // 28: rulebook.v1.StatusReply
-	(*Chunk)(nil),                // 29: rulebook.v1.Chunk
-	(*StageReply)(nil),           // 30: rulebook.v1.StageReply
-	(*ProgressRequest)(nil),      // 31: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),        // 32: rulebook.v1.ProgressReply
-	(*Schedule)(nil),             // 33: rulebook.v1.Schedule
-	(*Staged)(nil),               // 34: rulebook.v1.Staged
-	(*Vote)(nil),                 // 35: rulebook.v1.Vote
-	(*Migration)(nil),            // 36: rulebook.v1.Migration
-	(*Activation)(nil),           // 37: rulebook.v1.Activation
-	(*Activated)(nil),            // 38: rulebook.v1.Activated
-	(*RollbackRequest)(nil),      // 39: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),         // 40: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),           // 41: rulebook.v1.SteerReply
-	(*ListRequest)(nil),          // 42: rulebook.v1.ListRequest
-	(*ListReply)(nil),            // 43: rulebook.v1.ListReply
-	(*JobRequest)(nil),           // 44: rulebook.v1.JobRequest
-	(*DropRequest)(nil),          // 45: rulebook.v1.DropRequest
-	(*RevokeRequest)(nil),        // 46: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),          // 47: rulebook.v1.RevokeReply
-	(*SetRelaysRequest)(nil),     // 48: rulebook.v1.SetRelaysRequest
-	(*SetRelaysReply)(nil),       // 49: rulebook.v1.SetRelaysReply
-	(*TrustRequest)(nil),         // 50: rulebook.v1.TrustRequest
-	(*SetPatienceRequest)(nil),   // 51: rulebook.v1.SetPatienceRequest
-	(*SetPatienceReply)(nil),     // 52: rulebook.v1.SetPatienceReply
-	(*SetQuotasRequest)(nil),     // 53: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),       // 54: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil),    // 55: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),      // 56: rulebook.v1.RaiseLevelReply
-	(*ChangeVotersRequest)(nil),  // 57: rulebook.v1.ChangeVotersRequest
-	(*ChangeVotersReply)(nil),    // 58: rulebook.v1.ChangeVotersReply
-	(*DownloadRequest)(nil),      // 59: rulebook.v1.DownloadRequest
-	(*Direction)(nil),            // 60: rulebook.v1.Direction
-	(*RehearsalReport)(nil),      // 61: rulebook.v1.RehearsalReport
-	(*Plan)(nil),                 // 62: rulebook.v1.Plan
-	(*CueRequest)(nil),           // 63: rulebook.v1.CueRequest
-	(*CueReply)(nil),             // 64: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),        // 65: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),        // 66: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),           // 67: rulebook.v1.BackupPart
-	(*RevokeFirstRequest)(nil),   // 68: rulebook.v1.RevokeFirstRequest
-	(*RevokeFirstReply)(nil),     // 69: rulebook.v1.RevokeFirstReply
-	(*VouchRequest)(nil),         // 70: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),           // 71: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),       // 72: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),         // 73: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),          // 74: rulebook.v1.LogPosition
-	(*LogRequest)(nil),           // 75: rulebook.v1.LogRequest
-	(*LogPart)(nil),              // 76: rulebook.v1.LogPart
-	(*LogBatch)(nil),             // 77: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),      // 78: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),          // 79: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),        // 80: rulebook.v1.ArchiveReport
-	(*OutletRequest)(nil),        // 81: rulebook.v1.OutletRequest
-	(*OutletReply)(nil),          // 82: rulebook.v1.OutletReply
-	(*RetireArchiveRequest)(nil), // 83: rulebook.v1.RetireArchiveRequest
-	(*RetireArchiveReply)(nil),   // 84: rulebook.v1.RetireArchiveReply
-	(*BootstrapPart)(nil),        // 85: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),       // 86: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),        // 87: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),          // 88: rulebook.v1.RejoinReply
-	nil,                          // 89: rulebook.v1.Answers.DescriptionsEntry
-	nil,                          // 90: rulebook.v1.Answers.DeflatedDescriptionsEntry
-	nil,                          // 91: rulebook.v1.FeedPart.DescriptionsEntry
-	nil,                          // 92: rulebook.v1.ReleasedLog.MarksEntry
-	nil,                          // 93: rulebook.v1.ReleasedLog.LandmarksEntry
+	(*EventType)(nil),            // 20: rulebook.v1.EventType
+	(*Method)(nil),               // 21: rulebook.v1.Method
+	(*VersionsRequest)(nil),      // 22: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),          // 23: rulebook.v1.VersionList
+	(*Version)(nil),              // 24: rulebook.v1.Version
+	(*Probation)(nil),            // 25: rulebook.v1.Probation
+	(*Jump)(nil),                 // 26: rulebook.v1.Jump
+	(*OutcomeCounts)(nil),        // 27: rulebook.v1.OutcomeCounts
+	(*StatusRequest)(nil),        // 28: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),          // 29: rulebook.v1.StatusReply
+	(*Chunk)(nil),                // 30: rulebook.v1.Chunk
+	(*StageReply)(nil),           // 31: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),      // 32: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),        // 33: rulebook.v1.ProgressReply
+	(*Schedule)(nil),             // 34: rulebook.v1.Schedule
+	(*Staged)(nil),               // 35: rulebook.v1.Staged
+	(*Vote)(nil),                 // 36: rulebook.v1.Vote
+	(*Migration)(nil),            // 37: rulebook.v1.Migration
+	(*Activation)(nil),           // 38: rulebook.v1.Activation
+	(*Activated)(nil),            // 39: rulebook.v1.Activated
+	(*RollbackRequest)(nil),      // 40: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),         // 41: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),           // 42: rulebook.v1.SteerReply
+	(*ListRequest)(nil),          // 43: rulebook.v1.ListRequest
+	(*ListReply)(nil),            // 44: rulebook.v1.ListReply
+	(*JobRequest)(nil),           // 45: rulebook.v1.JobRequest
+	(*DropRequest)(nil),          // 46: rulebook.v1.DropRequest
+	(*RevokeRequest)(nil),        // 47: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),          // 48: rulebook.v1.RevokeReply
+	(*SetRelaysRequest)(nil),     // 49: rulebook.v1.SetRelaysRequest
+	(*SetRelaysReply)(nil),       // 50: rulebook.v1.SetRelaysReply
+	(*TrustRequest)(nil),         // 51: rulebook.v1.TrustRequest
+	(*SetPatienceRequest)(nil),   // 52: rulebook.v1.SetPatienceRequest
+	(*SetPatienceReply)(nil),     // 53: rulebook.v1.SetPatienceReply
+	(*SetQuotasRequest)(nil),     // 54: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),       // 55: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil),    // 56: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),      // 57: rulebook.v1.RaiseLevelReply
+	(*ChangeVotersRequest)(nil),  // 58: rulebook.v1.ChangeVotersRequest
+	(*ChangeVotersReply)(nil),    // 59: rulebook.v1.ChangeVotersReply
+	(*DownloadRequest)(nil),      // 60: rulebook.v1.DownloadRequest
+	(*Direction)(nil),            // 61: rulebook.v1.Direction
+	(*RehearsalReport)(nil),      // 62: rulebook.v1.RehearsalReport
+	(*Plan)(nil),                 // 63: rulebook.v1.Plan
+	(*CueRequest)(nil),           // 64: rulebook.v1.CueRequest
+	(*CueReply)(nil),             // 65: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),        // 66: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),        // 67: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),           // 68: rulebook.v1.BackupPart
+	(*RevokeFirstRequest)(nil),   // 69: rulebook.v1.RevokeFirstRequest
+	(*RevokeFirstReply)(nil),     // 70: rulebook.v1.RevokeFirstReply
+	(*VouchRequest)(nil),         // 71: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),           // 72: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),       // 73: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),         // 74: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),          // 75: rulebook.v1.LogPosition
+	(*LogRequest)(nil),           // 76: rulebook.v1.LogRequest
+	(*LogPart)(nil),              // 77: rulebook.v1.LogPart
+	(*LogBatch)(nil),             // 78: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),      // 79: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),          // 80: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),        // 81: rulebook.v1.ArchiveReport
+	(*OutletRequest)(nil),        // 82: rulebook.v1.OutletRequest
+	(*OutletReply)(nil),          // 83: rulebook.v1.OutletReply
+	(*RetireArchiveRequest)(nil), // 84: rulebook.v1.RetireArchiveRequest
+	(*RetireArchiveReply)(nil),   // 85: rulebook.v1.RetireArchiveReply
+	(*BootstrapPart)(nil),        // 86: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),       // 87: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),        // 88: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),          // 89: rulebook.v1.RejoinReply
+	nil,                          // 90: rulebook.v1.Answers.DescriptionsEntry
+	nil,                          // 91: rulebook.v1.Answers.DeflatedDescriptionsEntry
+	nil,                          // 92: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 93: rulebook.v1.ReleasedLog.MarksEntry
+	nil,                          // 94: rulebook.v1.ReleasedLog.LandmarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	5,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	3,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	4,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	89, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	90, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
+	90, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	91, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
 	8,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	4,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
 	5,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
 	15, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	91, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	92, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 11: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	16, // 12: rulebook.v1.Write.events:type_name -> rulebook.v1.Event
 	17, // 13: rulebook.v1.Write.steps:type_name -> rulebook.v1.EntryStep
 	0,  // 14: rulebook.v1.EntryStep.outcome:type_name -> rulebook.v1.Outcome
 	16, // 15: rulebook.v1.EntryStep.events:type_name -> rulebook.v1.Event
-	20, // 16: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
-	23, // 17: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
-	24, // 18: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
-	25, // 19: rulebook.v1.Probation.jump:type_name -> rulebook.v1.Jump
-	26, // 20: rulebook.v1.Jump.before:type_name -> rulebook.v1.OutcomeCounts
-	26, // 21: rulebook.v1.Jump.now:type_name -> rulebook.v1.OutcomeCounts
-	23, // 22: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
-	34, // 23: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
-	36, // 24: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
-	33, // 25: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
-	23, // 26: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
-	35, // 27: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
-	24, // 28: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
-	1,  // 29: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	24, // 30: rulebook.v1.Direction.probation:type_name -> rulebook.v1.Probation
-	62, // 31: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	74, // 32: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	74, // 33: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	77, // 34: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	74, // 35: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	74, // 36: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	74, // 37: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	77, // 38: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	92, // 39: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
-	93, // 40: rulebook.v1.ReleasedLog.landmarks:type_name -> rulebook.v1.ReleasedLog.LandmarksEntry
-	2,  // 41: rulebook.v1.OutletRequest.kind:type_name -> rulebook.v1.OutletKind
-	3,  // 42: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	6,  // 43: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	9,  // 44: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	11, // 45: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	13, // 46: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	18, // 47: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	21, // 48: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	27, // 49: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	29, // 50: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	31, // 51: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	37, // 52: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	39, // 53: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	40, // 54: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	53, // 55: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	55, // 56: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	57, // 57: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	51, // 58: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
-	50, // 59: rulebook.v1.Rulebook.Trust:input_type -> rulebook.v1.TrustRequest
-	59, // 60: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	42, // 61: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
-	42, // 62: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
-	42, // 63: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
-	42, // 64: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
-	44, // 65: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
-	45, // 66: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
-	46, // 67: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	48, // 68: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	60, // 69: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	63, // 70: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	62, // 71: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	78, // 72: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	80, // 73: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	83, // 74: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	81, // 75: rulebook.v1.Rulebook.Outlet:input_type -> rulebook.v1.OutletRequest
-	66, // 76: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	68, // 77: rulebook.v1.Rulebook.RevokeFirst:input_type -> rulebook.v1.RevokeFirstRequest
-	70, // 78: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	72, // 79: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	75, // 80: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	87, // 81: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	85, // 82: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	4,  // 83: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	7,  // 84: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	10, // 85: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	12, // 86: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	14, // 87: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	19, // 88: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	22, // 89: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	28, // 90: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	30, // 91: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	32, // 92: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	38, // 93: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	38, // 94: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	41, // 95: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	54, // 96: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	56, // 97: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	58, // 98: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	52, // 99: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
-	41, // 100: rulebook.v1.Rulebook.Trust:output_type -> rulebook.v1.SteerReply
-	29, // 101: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	43, // 102: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
-	43, // 103: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
-	43, // 104: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
-	43, // 105: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
-	41, // 106: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
-	41, // 107: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
-	47, // 108: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	49, // 109: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	61, // 110: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	64, // 111: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	65, // 112: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	79, // 113: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	79, // 114: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	84, // 115: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	82, // 116: rulebook.v1.Rulebook.Outlet:output_type -> rulebook.v1.OutletReply
-	67, // 117: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	69, // 118: rulebook.v1.Rulebook.RevokeFirst:output_type -> rulebook.v1.RevokeFirstReply
-	71, // 119: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	73, // 120: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	76, // 121: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	88, // 122: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	86, // 123: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	83, // [83:124] is the sub-list for method output_type
-	42, // [42:83] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	21, // 16: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
+	20, // 17: rulebook.v1.Description.events:type_name -> rulebook.v1.EventType
+	24, // 18: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
+	25, // 19: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
+	26, // 20: rulebook.v1.Probation.jump:type_name -> rulebook.v1.Jump
+	27, // 21: rulebook.v1.Jump.before:type_name -> rulebook.v1.OutcomeCounts
+	27, // 22: rulebook.v1.Jump.now:type_name -> rulebook.v1.OutcomeCounts
+	24, // 23: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
+	35, // 24: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
+	37, // 25: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
+	34, // 26: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
+	24, // 27: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
+	36, // 28: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
+	25, // 29: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
+	1,  // 30: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
+	25, // 31: rulebook.v1.Direction.probation:type_name -> rulebook.v1.Probation
+	63, // 32: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	75, // 33: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	75, // 34: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	78, // 35: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	75, // 36: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	75, // 37: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	75, // 38: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	78, // 39: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	93, // 40: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	94, // 41: rulebook.v1.ReleasedLog.landmarks:type_name -> rulebook.v1.ReleasedLog.LandmarksEntry
+	2,  // 42: rulebook.v1.OutletRequest.kind:type_name -> rulebook.v1.OutletKind
+	3,  // 43: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	6,  // 44: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	9,  // 45: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	11, // 46: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	13, // 47: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	18, // 48: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	22, // 49: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	28, // 50: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	30, // 51: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	32, // 52: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	38, // 53: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	40, // 54: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	41, // 55: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	54, // 56: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	56, // 57: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	58, // 58: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	52, // 59: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
+	51, // 60: rulebook.v1.Rulebook.Trust:input_type -> rulebook.v1.TrustRequest
+	60, // 61: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	43, // 62: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
+	43, // 63: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
+	43, // 64: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
+	43, // 65: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
+	45, // 66: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
+	46, // 67: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
+	47, // 68: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	49, // 69: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	61, // 70: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	64, // 71: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	63, // 72: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	79, // 73: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	81, // 74: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	84, // 75: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	82, // 76: rulebook.v1.Rulebook.Outlet:input_type -> rulebook.v1.OutletRequest
+	67, // 77: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	69, // 78: rulebook.v1.Rulebook.RevokeFirst:input_type -> rulebook.v1.RevokeFirstRequest
+	71, // 79: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	73, // 80: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	76, // 81: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	88, // 82: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	86, // 83: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	4,  // 84: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	7,  // 85: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	10, // 86: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	12, // 87: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	14, // 88: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	19, // 89: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	23, // 90: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	29, // 91: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	31, // 92: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	33, // 93: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	39, // 94: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	39, // 95: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	42, // 96: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	55, // 97: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	57, // 98: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	59, // 99: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	53, // 100: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
+	42, // 101: rulebook.v1.Rulebook.Trust:output_type -> rulebook.v1.SteerReply
+	30, // 102: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	44, // 103: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
+	44, // 104: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
+	44, // 105: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
+	44, // 106: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
+	42, // 107: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
+	42, // 108: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
+	48, // 109: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	50, // 110: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	62, // 111: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	65, // 112: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	66, // 113: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	80, // 114: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	80, // 115: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	85, // 116: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	83, // 117: rulebook.v1.Rulebook.Outlet:output_type -> rulebook.v1.OutletReply
+	68, // 118: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	70, // 119: rulebook.v1.Rulebook.RevokeFirst:output_type -> rulebook.v1.RevokeFirstReply
+	72, // 120: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	74, // 121: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	77, // 122: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	89, // 123: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	87, // 124: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	84, // [84:125] is the sub-list for method output_type
+	43, // [43:84] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -7063,16 +7130,16 @@ func file_rulebook_proto_init() {
 		return
 	}
 	file_rulebook_proto_msgTypes[10].OneofWrappers = []any{}
-	file_rulebook_proto_msgTypes[20].OneofWrappers = []any{}
-	file_rulebook_proto_msgTypes[39].OneofWrappers = []any{}
-	file_rulebook_proto_msgTypes[78].OneofWrappers = []any{}
+	file_rulebook_proto_msgTypes[21].OneofWrappers = []any{}
+	file_rulebook_proto_msgTypes[40].OneofWrappers = []any{}
+	file_rulebook_proto_msgTypes[79].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   91,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -67,6 +67,9 @@ func (s *Server) describe(ctx context.Context, request *api.DescribeRequest) (*a
 			Required: m.Args.RequiredPaths(),
 		})
 	}
+	for _, e := range d.Events {
+		description.Events = append(description.Events, &api.EventType{Name: e.Name, Value: e.Value.String()})
+	}
 	return description, nil
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"strconv"
 	"time"
 
@@ -39,6 +40,30 @@ func readKey(command *api.Command, header headers) *api.Refusal {
 		if command.Deadline == 0 || !keyed {
 			return badTime("Idempotency-Deadline")
 		}
+	}
+	return nil
+}
+
+// mayBeMistakenForRead reports whether a caller takes a method for read-only, and this replica does not know it to be.
+// Such a caller resends with no key. A method that is read-only stays so, so the check cannot be overtaken by an upgrade.
+func (s *Server) mayBeMistakenForRead(method string, header headers) bool {
+	_, sent := header("rulebook-read-only")
+	return sent && !s.onlyReads(method)
+}
+
+// confirmRead refuses a method unless it is read-only in the cluster's active version, which this replica may not have reached yet.
+func (s *Server) confirmRead(ctx context.Context, name string) *api.Refusal {
+	_, catalog, refusal := s.ping(ctx)
+	if refusal != nil {
+		return refusal
+	}
+	active := catalog.Active()
+	switch method := active.Description.Find(name); {
+	case method == nil:
+		return unknownMethod(active, name)
+	case !method.ReadOnly:
+		return refuse(api.CodeBadRequest, "the call was sent as read-only, but %s writes in version %d: generate the client for the active rules",
+			name, active.Number)
 	}
 	return nil
 }

@@ -113,6 +113,7 @@ func paced(next http.Handler) http.Handler {
 		}
 		if r.ProtoMajor == 1 && isCall(r.URL.Path) {
 			c.payToRead(0)
+			c.checkPipeline()
 		} else if r.ProtoMajor == 1 {
 			c.payToRead(handlerCost)
 		}
@@ -185,6 +186,11 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 	header := func(name string) (string, bool) { return r.Header.Get(name), r.Header.Values(name) != nil }
 	if refusal := readKey(command, header); refusal != nil {
 		return nil, refusal
+	}
+	if s.mayBeMistakenForRead(command.Method, header) {
+		if refusal := s.confirmRead(r.Context(), command.Method); refusal != nil {
+			return nil, refusal
+		}
 	}
 	if refusal := s.checkDeadline(command); refusal != nil {
 		return s.recall(r.Context(), connOfRequest(r), command, refusal)

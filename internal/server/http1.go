@@ -21,6 +21,7 @@ const mostBlanks = 4
 
 // serveHTTP1 answers a connection's requests for as long as they are plain calls. From the first that is not, net/http has the connection.
 func (p *port) serveHTTP1(c *conn, first []byte) {
+	c.Conn = c.watchPipeline()
 	unread, open := p.server.servePlainCalls(c, first)
 	if !open {
 		c.Close()
@@ -28,7 +29,7 @@ func (p *port) serveHTTP1(c *conn, first []byte) {
 	}
 	c.raw.SetDeadline(time.Time{})
 	unread = bytes.TrimLeft(unread, "\r\n") // which net/http skips only after a body that it has read
-	c.Conn = c.account.HTTP1(&peeked{c.plain, unread})
+	c.Conn = c.account.HTTP1(&peeked{c.Conn, unread})
 	p.http.hand(c)
 }
 
@@ -92,11 +93,12 @@ func (s *Server) readMore(c *conn, read []byte, due time.Time) (int, error) {
 	if c.raw.SetReadDeadline(due); s.stopping.Err() != nil {
 		return 0, s.stopping.Err()
 	}
-	return c.plain.Read(read[len(read):cap(read)])
+	return c.Read(read[len(read):cap(read)])
 }
 
 func (s *Server) answerPlainCall(c *conn, call *api.Command) (open bool) {
 	c.payToRead(0)
+	c.checkPipeline()
 	answer, refusal := s.call(c.singles.ctx, c, call)
 	c.chargeFor(refusal)
 	last := s.stopping.Err() != nil

@@ -82,7 +82,7 @@ func (s *Server) readCall(r *h2.Message, c *api.Command) bool {
 		return false
 	}
 	c.Json = cmp.Or(string(r.Body), "{}")
-	return true
+	return !s.mayBeMistakenForRead(c.Method, r.Lookup)
 }
 
 var (

@@ -40,8 +40,12 @@ func refusalOf(r *machine.Receipt, err error) *api.Refusal {
 	if r.Outcome != machine.Refused && r.Outcome != machine.Expired {
 		return nil
 	}
+	message := cmp.Or(r.Detail, r.Reason)
+	if r.Reason == protocol.DeadlineTooFar {
+		message += ". A lifetime counts from the first sending, so check that the caller's clock and time zone are not ahead"
+	}
 	return &api.Refusal{
-		Code: r.Reason, Message: text(cmp.Or(r.Detail, r.Reason)), Retryable: r.Retryable,
+		Code: r.Reason, Message: text(message), Retryable: r.Retryable,
 		Unknown: r.Outcome == machine.Expired, Index: r.Index,
 	}
 }

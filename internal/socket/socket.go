@@ -28,6 +28,7 @@ type transfer struct {
 	done    int
 	errno   syscall.Errno
 	patient bool // a write waits for room
+	starved bool // a read has found nothing
 }
 
 // Wrap takes over a connection. Any but a *net.TCPConn keeps its own Read and Write.
@@ -50,6 +51,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// FoundEmpty reports whether the latest Read had to wait. Only plain TCP can tell.
+func (c *Conn) FoundEmpty() bool { return c.in.starved }
 
 func (c *Conn) Write(p []byte) (int, error) {
 	if c.raw == nil {
@@ -77,7 +81,7 @@ func (c *Conn) CloseWrite() error {
 func (c *Conn) run(op string, t *transfer, poll func(func(uintptr) bool) error, p []byte, patient bool) (int, error) {
 	t.Lock()
 	defer t.Unlock()
-	t.data, t.done, t.errno, t.patient = p, 0, 0, patient
+	t.data, t.done, t.errno, t.patient, t.starved = p, 0, 0, patient, false
 	err := poll(t.step)
 	t.data = nil
 	if failure, ok := err.(*net.OpError); ok {
@@ -102,6 +106,7 @@ func (t *transfer) read(fd uintptr) (finished bool) {
 			return true
 		case syscall.EINTR:
 		case syscall.EAGAIN:
+			t.starved = true
 			return false
 		default:
 			t.errno = errno
