@@ -44,6 +44,9 @@ func fromFolder(ctx context.Context, folder string) ([]byte, error) {
 	for _, p := range sources {
 		os.ReadDir(p.Dir) // In a test, the go command notices, and so drops its cached result when the folder changes.
 	}
+	if err := checkKit(sources); err != nil {
+		return nil, err
+	}
 	t := findToolchain(ctx, folder)
 	if keptModules == nil || len(sources) == 0 {
 		return compile(ctx, t, folder)

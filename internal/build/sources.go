@@ -60,9 +60,10 @@ const (
 	noZones   = `finds no time zones: use time.FixedZone, or import _ "time/tzdata"`
 )
 
-// Warnings names each place where the author's own packages meet a pitfall, and each library that wants randomness. They are only advice:
-// the sandbox gives the same answer on every replica, whatever rules do.
+// Warnings names each place where the author's own packages meet a pitfall, and each library that wants randomness, and an old kit.
+// They are only advice: the sandbox gives the same answer on every replica, whatever rules do.
 func Warnings(packages []Package) (warnings []string) {
+	warnings = kitWarnings(packages)
 	files := token.NewFileSet()
 	zones := slices.ContainsFunc(packages, func(p Package) bool { return slices.Contains(p.Deps, "time/tzdata") })
 	for _, p := range packages {
