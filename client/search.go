@@ -21,6 +21,8 @@ const (
 	// A search courts one replica for each connection that the client may have. It keeps to the
 	// first, and takes others in place of the rest this often. So a fleet's clients do not all dial all of it.
 	courtFor = 3 * time.Second
+	// The voters' lane follows the troubled replica, and the best one at each of three sites.
+	votersLane = 4
 )
 
 // search is a race between replicas to order a ping. It begins when the current one
@@ -89,11 +91,9 @@ func afterTrouble(preferred []Replica, troubled Replica) []Replica {
 
 // race courts the candidates one after another.
 func (c *Client) race(s *search, candidates []Replica, wait, gap time.Duration) {
-	atOnce := c.config.MaxConnections
-	for first := 0; first < min(len(candidates), atOnce) && s.Err() == nil; first++ {
-		turns := []Replica{candidates[first]}
-		for i := first + atOnce - 1; first > 0 && i < len(candidates); i += atOnce - 1 {
-			turns = append(turns, candidates[i])
+	for _, turns := range lanes(candidates, c.config.MaxConnections) {
+		if s.Err() != nil {
+			return
 		}
 		failed := make(chan struct{}, 1)
 		go c.court(s, turns, failed)
@@ -108,11 +108,40 @@ func (c *Client) race(s *search, candidates []Replica, wait, gap time.Duration) 
 	}
 }
 
+// lanes shares the candidates out among some connections. The first has one to itself.
+// Where observers could fill the others, one is kept for the voters, since all observers may be down at once.
+func lanes(candidates []Replica, connections int) [][]Replica {
+	if min(len(candidates), connections) == 0 {
+		return nil
+	}
+	rest, shared := candidates[1:], connections-1
+	voters := slices.DeleteFunc(slices.Clone(rest), func(r Replica) bool { return r.Observer })
+	crowded := len(voters) > 0 && len(rest)-len(voters) >= shared
+	if crowded {
+		shared--
+	}
+	all := make([][]Replica, 1+min(len(rest), shared))
+	all[0] = candidates[:1]
+	for i, r := range rest {
+		all[1+i%shared] = append(all[1+i%shared], r)
+	}
+	if !crowded {
+		return all
+	}
+	// The first candidate's whole site may be lost.
+	voters = toBack(voters, func(r Replica) bool { return r.Site == candidates[0].Site })
+	return slices.Insert(all, min(len(all), votersLane), voters)
+}
+
 // court pings some replicas, each for its turn, until one serves or the search ends. The pauses grow
 // with the outage, so they add little to a short one and cost little in a long one.
 func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
-	for began := time.Now(); s.Err() == nil; {
-		replica := turns[int(time.Since(began)/courtFor)%len(turns)]
+	began := time.Now()
+	for turn, turnEnds := 0, began.Add(courtFor); s.Err() == nil; {
+		if now := time.Now(); !now.Before(turnEnds) {
+			turn, turnEnds = (turn+1)%len(turns), now.Add(courtFor)
+		}
+		replica := turns[turn]
 		if wait := c.untilAllowed(s, replica); wait > 0 {
 			sleep(s, wait)
 			continue
@@ -132,6 +161,9 @@ func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 			c.trouble = err // A replica's own reason says more than a dead neighbour's.
 		}
 		c.unlock()
+		if err != nil && err.Code == CodeUnreachable { // There is no connection to keep to.
+			turnEnds = asked
+		}
 		select {
 		case failed <- struct{}{}:
 		default:
