@@ -36,6 +36,7 @@ func TestCalls(t *testing.T) {
 		checkOutcomes(d)
 		checkKeys(d)
 		checkFeed(d, cluster)
+		checkNames(d, cluster)
 		d.expect("closed", "close")
 		d.expect("refused closed", "pay", "nobody", 1)
 
@@ -90,6 +91,7 @@ func checkFeed(d *driver, c *cluster) {
 	d.expect(strings.Join(lines, " "), "feed", 0, end.History, end.Through, key)
 	d.expect(strings.Join(lines[1:], " "), "feed", first, end.History, end.Through, key)
 	d.expect("refused other_history", "feed", first, "0123456789abcdef", end.Through, key)
+	d.expect("refused too_large", "feed", first, end.History, end.Through, strings.Repeat("k", 30<<10))
 }
 
 func checkDoubt(d *driver, p *proxy) {

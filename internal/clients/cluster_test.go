@@ -21,7 +21,7 @@ import (
 	"example.com/rulebook/internal/proof/story"
 )
 
-// A cluster is real replicas with mutual TLS, each at a site of its own name, which run the rules till v1.
+// A cluster is real replicas with mutual TLS, each at a site of its own name, which run the rules till, by default v1.
 type cluster struct {
 	t        testing.TB
 	workshop *rig.Workshop
@@ -30,7 +30,9 @@ type cluster struct {
 	operator *client.Client
 }
 
-func startCluster(t testing.TB, names ...string) *cluster {
+func startCluster(t testing.TB, names ...string) *cluster { return startClusterOf(t, "v1", names...) }
+
+func startClusterOf(t testing.TB, label string, names ...string) *cluster {
 	check(t, built())
 	w, err := rig.Open("")
 	check(t, err)
@@ -39,7 +41,7 @@ func startCluster(t testing.TB, names ...string) *cluster {
 	c := &cluster{t: t, workshop: w, replicas: map[string]*rig.Process{}}
 	ports, err := w.Ports(2 * len(names))
 	check(t, err)
-	line := []string{"init", "--dir", c.folder(""), "--rules", filepath.Join(scratch, "v1.wasm")}
+	line := []string{"init", "--dir", c.folder(""), "--rules", filepath.Join(scratch, label+".wasm")}
 	for i, name := range names {
 		line = append(line, "--replica", fmt.Sprintf("%s@%[1]s=127.0.0.1:%d:%d", name, ports[2*i], ports[2*i+1]))
 	}

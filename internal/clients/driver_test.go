@@ -18,7 +18,11 @@ import (
 //
 //	connect FOLDER SITE|- TIMEOUT_MS                 makes the client that later commands use, and close closes it
 //	pay ACCOUNT AMOUNT [KEY FIRST_SENT LIFETIME]     the times are in seconds
-//	again                                            resends the last payment that was unknown, with the key handed back
+//	again                                            resends the last payment with the same Key object, or the one handed back
+//	leave ACCOUNT AMOUNT                             starts a payment, and does not wait for it
+//	hurry TIMEOUT_MS                                 reads a balance with a timeout of its own
+//	flood CALLS TIMEOUT_MS                           pays all at once, and counts the unknown ones, or says "stalled" (TypeScript)
+//	say TEXT                                         has echo reply with it
 //	balance ACCOUNT, crash, stamp                    call those methods
 //	types                                            checks every type's limits, and what only that language can get wrong
 //	start PREFIX, paid, stop                         eight workers pay 1 to new accounts; their count so far; their list

@@ -94,7 +94,9 @@ var toolchains = []*toolchain{
 			return execute(dir, "javac", "-encoding", "UTF-8", "-Xlint:all", "-Werror", "-cp", "client/target/*", "-d", "out", source)
 		},
 		run: func(dir, source string) []string {
-			return []string{"java", "-ea", "-cp", dir + "/out:" + dir + "/client/target/*", strings.TrimSuffix(source, ".java")}
+			hosts, _ := filepath.Abs("testdata/drivers/hosts")
+			return []string{"java", "-ea", "-Djdk.net.hosts.file=" + hosts,
+				"-cp", dir + "/out:" + dir + "/client/target/*", strings.TrimSuffix(source, ".java")}
 		},
 		lint: func(dir string, longLines bool) error {
 			files := glob(dir, "client/src/main/java/rulebook/*/*.java")
@@ -134,7 +136,7 @@ var built = sync.OnceValue(func() error {
 	build := func(label string) []string {
 		return []string{filepath.Join(scratch, "rulebook"), "build", "testdata/till/" + label, "-o", filepath.Join(scratch, label+".wasm")}
 	}
-	return executeAll(".", build("v1"), build("v2"))
+	return executeAll(".", build("v1"), build("v2"), build("other"))
 })
 
 // drivers has, for each language, what makes its driver and returns the command line.

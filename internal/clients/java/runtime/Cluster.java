@@ -1,7 +1,6 @@
 package rulebook;
 
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,10 +9,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -35,23 +35,21 @@ final class Cluster {
 
     Cluster(ClientOptions options) throws IOException {
         SSLContext tls = options.folder == null ? null : Credentials.load(options.folder);
-        HttpClient.Builder builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(Duration.ofNanos(MOST_PATIENCE));
-        HttpClient http = (tls == null ? builder : builder.sslContext(tls)).build();
-        String scheme = tls == null ? "http" : "https";
-        options.addresses.forEach(address -> replicas.add(new Replica(http, scheme, address, "")));
+        var pool = new Pool(tls);
+        options.addresses.forEach(address -> replicas.add(new Replica(pool, address, "", false)));
         if (replicas.isEmpty() && options.folder != null) {
             Map<String, Object> file = Json.parse(Files.readString(options.folder.resolve("cluster.json")));
-            Stream.concat(Json.objects(file, "replicas").stream(), Json.objects(file, "observers").stream())
-                    .filter(member -> !Json.text(member, "stage").equals("removed"))
-                    .forEach(member -> replicas.add(new Replica(http, scheme, Json.text(member, "client"), Json.text(member, "site"))));
+            for (String role : List.of("replicas", "observers")) {
+                Json.objects(file, role).stream()
+                        .filter(member -> !Json.text(member, "stage").equals("removed"))
+                        .map(member -> new Replica(pool, Json.text(member, "client"), Json.text(member, "site"), role.equals("observers")))
+                        .forEach(replicas::add);
+            }
         }
         if (replicas.isEmpty()) {
             throw new IllegalArgumentException("give a folder of credentials, or the addresses of a dev cluster");
         }
-        if (tls == null && !replicas.stream().allMatch(replica -> LOOPBACK.matcher(replica.base.getHost()).matches())) {
+        if (tls == null && !replicas.stream().allMatch(replica -> LOOPBACK.matcher(replica.hostName).matches())) {
             throw new IllegalArgumentException("a cluster beyond this machine needs a folder with ca.pem, cert.pem and key.pem");
         }
         if (options.site != null && replicas.stream().noneMatch(replica -> replica.site.equals(options.site))) {
@@ -61,28 +59,43 @@ final class Cluster {
         replicas.sort(Comparator.comparing(replica -> !replica.site.equals(options.site)));
     }
 
-    Replica choose() {
+    /**
+     * Returns where to make a request's next try.
+     *
+     * <p>A site's voters often fail together, and so do its observers. So those groups take turns once a try has failed.
+     */
+    Replica choose(List<Replica> failed, boolean needsVoter) {
+        List<Replica> voters = needsVoter ? voters() : List.of();
+        List<Replica> candidates = voters.isEmpty() ? replicas : voters;
+        if (!failed.isEmpty()) {
+            candidates = candidates.stream()
+                    .collect(Collectors.groupingBy(replica -> failuresInGroup(replica, failed), TreeMap::new, Collectors.toList()))
+                    .firstEntry().getValue();
+        }
         long now = System.nanoTime();
-        for (Replica replica : replicas) {
+        for (Replica replica : candidates) {
             Long shunnedAt = replica.shunnedAt;
-            if (shunnedAt == null) {
+            if (shunnedAt == null && !failed.contains(replica)) {
                 return replica;
             }
-            if (Math.min(now - shunnedAt, now - replica.probedAt) > PROBE_EVERY) {
+            if (shunnedAt != null && Math.min(now - shunnedAt, now - replica.probedAt) > PROBE_EVERY) {
                 replica.probedAt = now;
                 var prober = new Thread(() -> probe(replica), "rulebook-probe");
                 prober.setDaemon(true);
                 prober.start();
             }
         }
-        return byPromise().get(0);
+        return Collections.min(candidates, byShunning().thenComparing(replica -> Collections.frequency(failed, replica)));
+    }
+
+    /** Returns the replicas that are not known to be observers. */
+    List<Replica> voters() {
+        return replicas.stream().filter(replica -> !replica.observer).toList();
     }
 
     /** Returns the replicas that serve, and then those that failed longest ago. */
     List<Replica> byPromise() {
-        var shunnedAt = new HashMap<Replica, Long>(); // which stands still during the sort
-        replicas.forEach(replica -> shunnedAt.put(replica, replica.shunnedAt));
-        return replicas.stream().sorted(Comparator.comparing(shunnedAt::get, Comparator.nullsFirst(Long::compare))).toList();
+        return replicas.stream().sorted(byShunning()).toList();
     }
 
     long patience() {
@@ -90,7 +103,7 @@ final class Cluster {
     }
 
     void served(Replica replica, long took) {
-        replica.shunnedAt = null;
+        replica.served();
         latency += (took - latency) / 8;
     }
 
@@ -100,10 +113,20 @@ final class Cluster {
         return ThreadLocalRandom.current().nextLong(longest / 2, longest);
     }
 
+    private Comparator<Replica> byShunning() {
+        var shunnedAt = new HashMap<Replica, Long>(); // which stands still during a sort
+        replicas.forEach(replica -> shunnedAt.put(replica, replica.shunnedAt));
+        return Comparator.comparing(shunnedAt::get, Comparator.nullsFirst(Long::compare));
+    }
+
+    private static long failuresInGroup(Replica replica, List<Replica> failed) {
+        return failed.stream().filter(other -> other.site.equals(replica.site) && other.observer == replica.observer).count();
+    }
+
     private static void probe(Replica replica) {
         try (Exchange exchange = replica.get("/readyz")) {
             exchange.json(System.nanoTime() + PROBE_EVERY);
-            replica.shunnedAt = null;
+            replica.served();
         } catch (Setback stillUnready) {
             replica.probedAt = System.nanoTime();
         }

@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
 /** How values of one type are checked, written as JSON, and read. One that does not fit causes an IllegalArgumentException. */
 final class Codec<T> {
     static final Codec<Boolean> BOOL = new Codec<>(
-            value -> value, (value, out) -> out.append(value), json -> json != null && as(Boolean.class, json));
+            "bool", value -> value, (value, out) -> out.append(value), json -> json != null && as(Boolean.class, json));
     static final Codec<Integer> INT8 = narrow(Byte.MIN_VALUE, Byte.MAX_VALUE);
     static final Codec<Integer> INT16 = narrow(Short.MIN_VALUE, Short.MAX_VALUE);
     static final Codec<Integer> INT32 = narrow(Integer.MIN_VALUE, Integer.MAX_VALUE);
@@ -19,24 +19,32 @@ final class Codec<T> {
     static final Codec<Integer> UINT16 = narrow(0, 0xffff);
     static final Codec<Long> UINT32 = wide(0, 0xffff_ffffL);
     static final Codec<BigInteger> UINT64 = new Codec<>(
+            "integer",
             Codec::unsigned,
             (value, out) -> out.append(value),
             json -> json instanceof BigInteger big ? big : BigInteger.valueOf(longOf(json)));
     static final Codec<Double> FLOAT64 = new Codec<>(
+            "float64",
             value -> value,
             (value, out) -> out.append(value.equals(0.0) ? "0" : "\"" + value + "\""), // As a string, it can also be NaN or infinite.
             Codec::doubleOf);
-    static final Codec<String> STRING = new Codec<>(Codec::unicode, Json::quote, json -> json == null ? "" : as(String.class, json));
+    static final Codec<String> STRING = new Codec<>(
+            "string", Codec::unicode, Json::quote, json -> json == null ? "" : as(String.class, json));
     static final Codec<byte[]> BYTES = new Codec<>(
+            "bytes",
             byte[]::clone,
             (value, out) -> out.append('"').append(Base64.getEncoder().encodeToString(value)).append('"'),
             json -> Base64.getDecoder().decode(STRING.decode(json)));
+
+    /** The type without its lists, which JSON shows, and with all integers alike. A struct's is a map of its fields' shapes. */
+    final Object shape;
 
     private final UnaryOperator<T> checker;
     private final BiConsumer<T, StringBuilder> encoder;
     private final Function<Object, T> decoder;
 
-    Codec(UnaryOperator<T> checker, BiConsumer<T, StringBuilder> encoder, Function<Object, T> decoder) {
+    Codec(Object shape, UnaryOperator<T> checker, BiConsumer<T, StringBuilder> encoder, Function<Object, T> decoder) {
+        this.shape = shape;
         this.checker = checker;
         this.encoder = encoder;
         this.decoder = decoder;
@@ -64,6 +72,7 @@ final class Codec<T> {
     /** The replica fills an array that is shorter than its length with zeros. */
     Codec<List<T>> array(int length) {
         return new Codec<>(
+                shape,
                 items -> {
                     require(items.size() <= length, "must have at most " + length + " items");
                     return items.stream().map(this::check).toList();
@@ -88,13 +97,14 @@ final class Codec<T> {
             require(least <= value && value <= most, range);
             return value;
         };
-        return new Codec<>(checker, (value, out) -> out.append((long) value), Codec::longOf);
+        return new Codec<>("integer", checker, (value, out) -> out.append((long) value), Codec::longOf);
     }
 
     private static Codec<Integer> narrow(int least, int most) {
         Codec<Long> own = wide(least, most);
         Codec<Long> any = wide(Integer.MIN_VALUE, Integer.MAX_VALUE); // An upgrade may widen a reply's field.
         return new Codec<>(
+                "integer",
                 value -> own.check((long) value).intValue(),
                 (value, out) -> out.append((int) value),
                 json -> any.check(longOf(json)).intValue());

@@ -1,7 +1,7 @@
 package rulebook;
 
 import java.io.ByteArrayOutputStream;
-import java.net.http.HttpClient;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
@@ -27,29 +27,21 @@ final class Exchange implements AutoCloseable {
 
     private static final byte[] END = {};
 
-    private final String address;
+    private final Replica.Route route;
+    private final boolean fair;
     private final AtomicReference<Body> body = new AtomicReference<>(Body.UNSENT);
     private final BlockingQueue<Object> arrivals = new LinkedBlockingQueue<>(); // chunks, and then END or a Throwable
     private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
-    private final Future<?> response;
+    private final CompletableFuture<Future<?>> response; // once the address is known
     private volatile int status;
     private boolean ended;
 
-    /** Starts a POST, or a GET if there is no content. */
-    Exchange(HttpClient http, String address, HttpRequest.Builder request, byte[] content) {
-        this.address = address;
-        if (content != null) {
-            request.POST(HttpRequest.BodyPublishers.fromPublisher(to -> publish(content, to), content.length));
-        }
-        var sending = http.sendAsync(request.build(), head -> {
-            status = head.statusCode();
-            return HttpResponse.BodySubscribers.fromSubscriber(new Receiver());
-        });
-        sending.exceptionally(failure -> {
-            arrivals.add(failure);
-            return null;
-        });
-        response = sending;
+    /** Starts the request. Silence counts against the route only if the try is fair. */
+    Exchange(Replica.Route route, Request request, boolean fair) {
+        this.route = route;
+        this.fair = fair;
+        response = route.uri(request.path()).thenApply(uri -> send(uri, request));
+        response.exceptionally(this::fail);
     }
 
     /** Returns the next chunk of a successful response, or null at its end. The deadline is one of System.nanoTime. */
@@ -78,7 +70,9 @@ final class Exchange implements AutoCloseable {
         while (cause.getCause() != null && !(cause instanceof CertificateException)) {
             cause = cause.getCause();
         }
-        return new Setback(cause instanceof CertificateException ? "untrusted" : "unreachable", address + ": " + cause, true, giveUp());
+        route.failed();
+        String code = cause instanceof CertificateException ? "untrusted" : "unreachable";
+        return new Setback(code, route.address() + ": " + cause, true, giveUp());
     }
 
     /** Closes the connection, unless the response has ended and another request can use it. */
@@ -86,8 +80,28 @@ final class Exchange implements AutoCloseable {
     public void close() {
         if (!ended) {
             subscription.thenAccept(Flow.Subscription::cancel);
+            response.thenAccept(sending -> sending.cancel(true));
             response.cancel(true);
         }
+    }
+
+    private Future<?> send(URI uri, Request request) {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(uri).headers(request.headers());
+        byte[] content = request.body();
+        if (content != null) {
+            builder.POST(HttpRequest.BodyPublishers.fromPublisher(to -> publish(content, to), content.length));
+        }
+        var sending = route.http().sendAsync(builder.build(), head -> {
+            status = head.statusCode();
+            return HttpResponse.BodySubscribers.fromSubscriber(new Receiver());
+        });
+        sending.exceptionally(this::fail);
+        return sending;
+    }
+
+    private <T> T fail(Throwable failure) {
+        arrivals.add(failure);
+        return null;
     }
 
     private Map<String, Object> rest(byte[] first, long deadline) throws Setback {
@@ -110,13 +124,18 @@ final class Exchange implements AutoCloseable {
             throw Setback.interrupted(giveUp());
         }
         if (arrival == null) {
-            throw new Setback("silent", address + " did not answer in time", true, giveUp());
+            if (fair) {
+                route.failed();
+            }
+            throw new Setback("silent", route.address() + " did not answer in time", true, giveUp());
         }
         if (arrival instanceof Throwable failure) {
             throw broken(failure);
         }
         ended = arrival == END;
-        if (!ended) {
+        if (ended) {
+            route.answered();
+        } else {
             subscription.join().request(1);
         }
         return (byte[]) arrival;

@@ -3,6 +3,7 @@ package rulebook;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -14,8 +15,11 @@ import java.util.stream.Stream;
 public final class Feed implements Iterable<FeedPart>, AutoCloseable {
     /** In this time a replica sends five progress marks. */
     private static final long SILENCE = Duration.ofSeconds(1).toNanos();
+    /** What the rest of a request leaves of the limit on its headers. */
+    private static final int MOST_FILTER_BYTES = (16 << 10) - 512;
 
     private final Cluster cluster;
+    private final Versions versions;
     private final FeedQuery query;
     private final long timeout;
     private Position position;
@@ -23,8 +27,9 @@ public final class Feed implements Iterable<FeedPart>, AutoCloseable {
     private FeedStream stream; // or null between replicas
     private volatile boolean ended;
 
-    Feed(Cluster cluster, FeedQuery query, long timeout) {
+    Feed(Cluster cluster, Versions versions, FeedQuery query, long timeout) {
         this.cluster = cluster;
+        this.versions = versions;
         this.query = query;
         this.timeout = timeout;
         this.position = query.after;
@@ -45,6 +50,10 @@ public final class Feed implements Iterable<FeedPart>, AutoCloseable {
 
     /** Returns null at the end. It tries the replicas in rounds: each may hold another stretch, so one refusal is not the last word. */
     private FeedPart next() {
+        if (query.filters.length() > MOST_FILTER_BYTES) {
+            String message = "the filters take " + query.filters.length() + " bytes, and the limit is " + MOST_FILTER_BYTES;
+            throw new RefusedException(Setback.lasting("too_large", message));
+        }
         long began = System.nanoTime();
         for (int round = 1; ; round++) {
             Setback last = null;
@@ -55,7 +64,8 @@ public final class Feed implements Iterable<FeedPart>, AutoCloseable {
             }
             for (FeedStream from = open(untried); from != null; from = open(untried)) {
                 try {
-                    return advance(from.next(SILENCE * round)); // Patience grows, since a slow link takes long over a large part.
+                    // Patience grows, since a slow link takes long over a large part.
+                    return advance(from.next(SILENCE * round, this::shapes));
                 } catch (Setback setback) {
                     disconnect();
                     if (setback.retryable && !setback.is("untrusted")) {
@@ -80,6 +90,15 @@ public final class Feed implements Iterable<FeedPart>, AutoCloseable {
             } catch (InterruptedException e) {
                 throw new RefusedException(Setback.interrupted(false));
             }
+        }
+    }
+
+    private Map<String, Object> shapes(String history, long version) {
+        try {
+            return version == 0 ? Map.of() : versions.shapes(history, version, System.nanoTime() + timeout);
+        } catch (Setback setback) { // The request has had the whole timeout, at every replica.
+            disconnect();
+            throw new RefusedException(setback);
         }
     }
 

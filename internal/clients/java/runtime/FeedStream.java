@@ -5,13 +5,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** The feed as one replica sends it. */
 final class FeedStream implements AutoCloseable {
     private final String address;
     private final Exchange exchange;
     private final ByteArrayOutputStream unfinished = new ByteArrayOutputStream();
-    private final List<Write> writes = new ArrayList<>(); // They wait here until a mark has named their history.
+    private final List<Map<String, Object>> writes = new ArrayList<>(); // They wait here until a mark has named their history.
     private String history;
     private Long through; // the last index read, if no part has said so yet
     private Setback refusal;
@@ -23,7 +24,7 @@ final class FeedStream implements AutoCloseable {
     }
 
     /** Returns the next part, unless the replica is silent for so many nanoseconds. */
-    FeedPart next(long patience) throws Setback {
+    FeedPart next(long patience, BiFunction<String, Long, Map<String, Object>> shapesOf) throws Setback {
         while (through == null || history.isEmpty()) {
             if (refusal != null) {
                 throw refusal;
@@ -34,7 +35,8 @@ final class FeedStream implements AutoCloseable {
             }
             split(chunk);
         }
-        var part = new FeedPart(List.copyOf(writes), new Position(through, history));
+        List<Write> read = writes.stream().map(line -> Write.of(line, version -> shapesOf.apply(history, version))).toList();
+        var part = new FeedPart(read, new Position(through, history));
         writes.clear();
         through = null;
         return part;
@@ -65,7 +67,7 @@ final class FeedStream implements AutoCloseable {
             through = Json.integer(line, "through");
             history = Json.text(line, "history");
         } else {
-            writes.add(Write.of(line));
+            writes.add(line);
             through = Json.integer(line, "index");
         }
     }

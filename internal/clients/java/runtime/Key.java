@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 
 /**
@@ -17,8 +18,8 @@ public final class Key {
     private static final Pattern NAME = Pattern.compile("[!-~]([ -~]{0,253}[!-~])?");
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
-    /** A call with this key has ended as unknown, and none has been answered since. */
-    volatile boolean inDoubt;
+    /** How many calls with this key ran or may run. */
+    final AtomicLong calls = new AtomicLong();
 
     private final String name;
     private final Instant firstSent;

@@ -1,40 +1,52 @@
 package rulebook;
 
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** One replica, and how it has served. Times are those of System.nanoTime. */
 final class Replica {
     private static final Set<String> OUTCOMES = Set.of("ok", "declined", "failed");
+    private static final Pattern ADDRESS = Pattern.compile("(\\[[\\p{XDigit}:.]+]|[\\w.-]+):(\\d{1,5})");
 
     final String address;
     final String site;
-    final URI base;
+    final String hostName;
+    volatile boolean observer;
     /** When it last failed, or null if it has served since. */
     volatile Long shunnedAt;
+    /** When a try began that was cut short, or null if it has served since. */
+    volatile Long silentSince;
     volatile long probedAt = System.nanoTime();
 
-    private final HttpClient http;
+    private final Pool pool;
+    private final Host host;
+    private final int port;
 
-    Replica(HttpClient http, String scheme, String address, String site) {
-        this.http = http;
-        this.address = address;
-        this.site = site;
-        this.base = URI.create(scheme + "://" + address);
-        if (!address.equals(base.getHost() + ":" + base.getPort()) || base.getPort() < 1 || base.getPort() > 0xffff) {
+    Replica(Pool pool, String address, String site, boolean observer) {
+        Matcher parts = ADDRESS.matcher(address);
+        this.port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
+        if (port < 1 || port > 0xffff) {
             throw new IllegalArgumentException("a replica's address is HOST:PORT, not " + address);
         }
+        this.pool = pool;
+        this.address = address;
+        this.site = site;
+        this.observer = observer;
+        this.hostName = parts.group(1);
+        this.host = new Host(hostName, port);
     }
 
-    /** Returns the answer to a call. The key may be null. */
-    Map<String, Object> post(String path, Key key, byte[] body, long deadline) throws Setback {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + path));
-        try (var exchange = new Exchange(http, address, key == null ? request : request.headers(key.headers()), body)) {
+    /** Returns the answer to a request. Silence counts only if the try is fair. */
+    Map<String, Object> ask(Request request, long deadline, boolean fair) throws Setback {
+        try (var exchange = new Exchange(new Route(), request, fair)) {
             Map<String, Object> answer = exchange.json(deadline);
-            if (!OUTCOMES.contains(String.valueOf(answer.get("outcome")))) {
+            if (request.body() != null && !OUTCOMES.contains(String.valueOf(answer.get("outcome")))) {
                 throw exchange.broken(new IllegalArgumentException("the outcome is none that this client knows"));
             }
             return answer;
@@ -42,6 +54,39 @@ final class Replica {
     }
 
     Exchange get(String path) {
-        return new Exchange(http, address, HttpRequest.newBuilder(URI.create(base + path)), null);
+        return new Exchange(new Route(), Request.get(path), true);
+    }
+
+    void served() {
+        shunnedAt = null;
+        silentSince = null;
+    }
+
+    /** The way that one request takes. */
+    final class Route {
+        private final long began = System.nanoTime();
+        private final Pool.Generation connections = pool.current();
+        private final CompletableFuture<InetAddress> choice = host.address();
+
+        String address() {
+            return address;
+        }
+
+        HttpClient http() {
+            return connections.http();
+        }
+
+        CompletableFuture<URI> uri(String path) {
+            return choice.thenApply(chosen -> URI.create(pool.base(chosen, port) + path));
+        }
+
+        void answered() {
+            connections.heardAt().put(Replica.this, System.nanoTime());
+        }
+
+        void failed() {
+            host.failed(choice);
+            pool.failed(connections, Replica.this, began);
+        }
     }
 }

@@ -6,7 +6,7 @@ package rulebook;
  */
 public abstract class Struct {
     private final StructType<?> type;
-    private final Object[] values;
+    private final Object[] values; // null where none was given
 
     Struct(StructType<?> type, Object[] values) {
         this.type = type;
@@ -37,7 +37,7 @@ public abstract class Struct {
 
     @SuppressWarnings("unchecked") // Each accessor asks for the type that its field has.
     final <V> V get(int field) {
-        return (V) values[field];
+        return (V) (values[field] == null ? type.fields[field].decode(null) : values[field]);
     }
 
     /** Returns the values, with one replaced. */

@@ -1,5 +1,6 @@
 package rulebook;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -14,24 +15,26 @@ public final class StructType<T extends Struct> {
 
     final Field[] fields;
     private final Function<Object[], T> constructor;
+    private final Map<String, Object> shape = new HashMap<>();
 
     StructType(Function<Object[], T> constructor, Field... fields) {
         this.constructor = constructor;
         this.fields = fields;
+        for (Field field : fields) {
+            shape.put(field.name(), field.codec().shape);
+        }
     }
 
     Codec<T> codec() {
-        return new Codec<>(value -> value, Struct::encode, this::decode);
+        return new Codec<>(shape, value -> value, Struct::encode, this::decode);
     }
 
-    /** Returns the values of a new struct, given its first required ones. The other required ones are null. */
+    /** Returns the values of a new struct, given its first required ones. The others are null, and so are never sent. */
     Object[] values(Object... required) {
         var values = new Object[fields.length];
         int given = 0;
         for (int i = 0; i < fields.length; i++) {
-            if (!fields[i].required()) {
-                values[i] = fields[i].decode(null);
-            } else if (given < required.length) {
+            if (fields[i].required() && given < required.length) {
                 values[i] = fields[i].check(required[given++]);
             }
         }
@@ -59,8 +62,26 @@ public final class StructType<T extends Struct> {
         Map<String, Object> members = json == null ? Map.of() : Json.object(json);
         var values = new Object[fields.length];
         for (int i = 0; i < fields.length; i++) {
-            values[i] = fields[i].decode(members.get(fields[i].name()));
+            Object member = members.get(fields[i].name());
+            values[i] = member == null ? null : fields[i].decode(member);
         }
         return constructor.apply(values);
+    }
+
+    /** Takes the shape that the value's own version gives it, or null if that is not known. */
+    T decode(Object json, Object described) {
+        compare(shape, described, "");
+        return decode(json);
+    }
+
+    private static void compare(Object own, Object described, String path) {
+        if (described == null || own.equals(described)) {
+            return;
+        }
+        if (!(own instanceof Map<?, ?> ours && described instanceof Map<?, ?> theirs)) {
+            String kind = described instanceof String ? described.toString() : "struct";
+            throw new IllegalArgumentException(path + "has the type " + kind + " in its version");
+        }
+        ours.forEach((name, member) -> compare(member, theirs.get(name), path + name + " "));
     }
 }

@@ -9,14 +9,14 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, Self
 
-from ._cluster import MOST_PATIENCE, Cluster, backoff
+from ._cluster import Cluster
 from ._codec import decode, encode
 from ._feed import FeedPart, Follower, Position
 from ._key import Key
 from ._outcomes import Answer, Declined, Failed, Reply, Setback, Unknown
+from ._tries import Request, send
+from ._versions import Versions
 
-# These refusals ask for a pause. Any other that is retryable asks for another replica.
-_BUSY = {"overloaded", "receipts_full", "catching_up", "not_ready", "record_stuck", "state_full"}
 _MOST_BYTES = 1 << 20
 _to_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
 
@@ -41,6 +41,7 @@ class BaseClient:
             timeout: For how many seconds a call is tried, unless it has a timeout of its own.
         """
         self._cluster = Cluster(None if folder is None else Path(folder), _listed(addresses), site)
+        self._versions = Versions(self._cluster)
         self._timeout = _checked(timeout)
 
     def feed(
@@ -57,7 +58,7 @@ class BaseClient:
         It ends at the index until, or raises Refused. The other arguments choose which writes to read.
         """
         filters = {"method": _listed(methods), "key": _listed(keys), "event": _listed(events)}
-        return Follower(after, until, filters).follow(self._cluster, self._timeout)
+        return Follower(after, until, filters, self._versions).follow(self._cluster, self._timeout)
 
     def close(self) -> None:
         """Closes the connections, and ends the feeds. A call that is under way makes no further try."""
@@ -70,8 +71,9 @@ class BaseClient:
         self.close()
 
     def _read(self, method: str, args: object, reply: type[Reply], timeout: float | None) -> Answer[Reply]:
+        body, give_up = _to_json(encode(args)).encode(), self._give_up(timeout)
         try:
-            return _answer_of(self._send(method, args, None, timeout), reply)
+            return self._call(method, body, reply, None, give_up)
         except Setback as setback:
             raise setback.refused() from None
 
@@ -82,77 +84,46 @@ class BaseClient:
             key = Key.random()
         elif not isinstance(key, Key):
             raise TypeError("idempotency_key must be a Key, which also holds the time of first sending")
+        body, give_up = _to_json(encode(args)).encode(), self._give_up(timeout)
+        key._calls.append(None)  # Only a sure refusal takes this back, however else the call ends.
         try:
-            answer = self._send(method, args, key, timeout)
-            key._in_doubt = False
-            return _answer_of(answer, reply)
+            return self._call(method, body, reply, key, give_up)
         except Setback as setback:
-            if not (setback.unknown or key._in_doubt):
-                raise setback.refused() from None
-            key._in_doubt = True
+            if not setback.unknown:
+                key._calls.pop()
+                if not key._calls or setback.code == "id_reused":  # What ran then had other arguments.
+                    raise setback.refused() from None
             raise Unknown(setback.code, setback.message, key) from None
-        except KeyboardInterrupt:
-            key._in_doubt = True
-            raise
 
-    def _send(self, method: str, args: object, key: Key | None, timeout: float | None) -> dict[str, Any]:
-        """Returns the first answer, or raises a setback that is unknown if that of any try was."""
-        body = _to_json(encode(args)).encode()
+    def _give_up(self, timeout: float | None) -> float:
+        return time.monotonic() + (self._timeout if timeout is None else _checked(timeout))
+
+    def _call(self, method: str, body: bytes, reply: type[Reply], key: Key | None, give_up: float) -> Answer[Reply]:
         if len(body) > _MOST_BYTES:
             raise Setback("too_large", f"the arguments take {len(body)} bytes as JSON", retryable=False)
-        cluster = self._cluster
-        timeout = self._timeout if timeout is None else _checked(timeout)
-        give_up = time.monotonic() + timeout
-        patience, failures, unknown, untrusted = cluster.patience(), 0, False, set()
-        verdict = Setback("silent", "the time ran out before the first try")
-        while not cluster.closed and (began := time.monotonic()) < give_up:
-            replica = cluster.choose()
-            headers = key._headers() if key else ""
-            try:
-                answer = replica.post(f"/v1/call/{method}", headers, body, min(began + patience, give_up))
-            except Setback as error:
-                setback = error
-            else:
-                cluster.served(replica, time.monotonic() - began)
-                return answer
-            unknown = unknown or setback.unknown
-            if not failures or setback.code not in ("silent", "unreachable"):  # Those say least about the cause.
-                verdict = setback
-            if setback.code == "untrusted":
-                untrusted.add(replica)
-                setback.retryable = len(untrusted) < len(cluster.replicas)
-            if not setback.retryable:
-                break
-            if setback.code not in _BUSY:
-                replica.shunned_at = time.monotonic()
-            failures += 1
-            if setback.code == "silent":
-                patience = min(2 * patience, MOST_PATIENCE)
-                continue
-            # A last try with no time for its answer would turn a sure refusal into an unknown.
-            pause, reserve = backoff(failures), 0 if unknown else min(patience, timeout / 2)
-            if time.monotonic() + pause + reserve > give_up:
-                break
-            time.sleep(pause)
-        if cluster.closed:
-            verdict = Setback("closed", "the client was closed", retryable=False)
-        verdict.unknown = unknown
-        raise verdict
+        raw = send(self._cluster, Request(f"/v1/call/{method}", body, key), give_up)
+        outcome, value = raw["outcome"], None
+        ran = f"the call was {outcome} at index {raw['index']}, but"
+        try:
+            if outcome != "failed":
+                shapes = self._versions.shapes(raw["history"], raw["version"], give_up)
+                value = decode(reply, raw["reply"], shapes.get(("reply", method)))
+        except Setback as setback:
+            message = f"{ran} its reply's type is not known: {setback.message}"
+            raise Setback(setback.code, message, setback.retryable, unknown=True) from None
+        except ValueError as misfit:
+            message = f"{ran} the reply's {misfit}: generate the client again"
+            raise Setback("other_types", message, retryable=False, unknown=True) from None
+        return _answer_of(raw, value)
 
 
-def _answer_of(raw: dict[str, Any], reply: type[Reply]) -> Answer[Reply]:
-    outcome = raw["outcome"]
-    try:
-        value: Any = None if outcome == "failed" else decode(reply, raw["reply"])
-    except ValueError as misfit:
-        message = f"the call was {outcome} at index {raw['index']}, but the reply's {misfit}: generate the client again"
-        raise Setback("other_types", message, retryable=False, unknown=True) from None
+def _answer_of(raw: dict[str, Any], value: Any) -> Answer[Any]:
     kept_until = datetime.fromisoformat(raw["kept_until"]) if "kept_until" in raw else None
     logged = datetime.fromisoformat(raw["time"])
     answer = Answer(value, raw["index"], raw["history"], raw["version"], logged, kept_until, raw)
-    if outcome == "declined":
+    if raw["outcome"] == "declined":
         raise Declined(raw.get("reason", ""), answer)
-    if outcome == "failed":
+    if raw["outcome"] == "failed":
         raise Failed(raw.get("reason", ""), answer)
     return answer
 

@@ -1,6 +1,8 @@
 """Which replica to ask, and how long to wait for it."""
 
+import collections
 import contextlib
+import functools
 import ipaddress
 import json
 import random
@@ -10,6 +12,7 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from ._forks import between_forks
 from ._outcomes import Setback
 from ._replica import Replica
 
@@ -25,13 +28,16 @@ class Cluster:
     """
 
     def __init__(self, folder: Path | None, addresses: Sequence[str], site: str | None) -> None:
-        tls = _load_tls(folder) if folder else None
+        tls = between_forks(functools.partial(_load_tls, folder)) if folder else None
         if addresses:
             self.replicas = [Replica(address, "", tls) for address in addresses]
         elif folder:
             file = json.loads((folder / "cluster.json").read_bytes())
-            members = file["replicas"] + file.get("observers", [])
-            self.replicas = [Replica(m["client"], m["site"], tls) for m in members if m.get("stage") != "removed"]
+            self.replicas = [
+                Replica(member["client"], member["site"], tls, observer=role == "observers")
+                for role in ("replicas", "observers") for member in file.get(role, ())
+                if member.get("stage") != "removed"
+            ]
         else:
             raise ValueError("give a folder of credentials, or the addresses of a dev cluster")
         if not tls and not all(_is_loopback(replica.host) for replica in self.replicas):
@@ -42,21 +48,35 @@ class Cluster:
         self.closed = False
         self._latency = LEAST_PATIENCE
 
-    def choose(self) -> Replica:
+    def choose(self, failed: Sequence[Replica], needs_voter: bool) -> Replica:
+        """Returns where to make a request's next try.
+
+        A site's voters often fail together, and so do its observers. So those groups take turns once a try has failed.
+        """
+        candidates = needs_voter and self.voters() or self.replicas
+        if failed:
+            groups = collections.Counter((replica.site, replica.observer) for replica in failed)
+            counts = {replica: groups[replica.site, replica.observer] for replica in candidates}
+            fewest = min(counts.values())
+            candidates = [replica for replica in candidates if counts[replica] == fewest]
         now = time.monotonic()
-        for replica in self.replicas:
-            if not replica.shunned_at:
+        for replica in candidates:
+            if not replica.shunned_at and replica not in failed:
                 return replica
-            if now - max(replica.shunned_at, replica.probed_at) > _PROBE_EVERY:
+            if replica.shunned_at and now - max(replica.shunned_at, replica.probed_at) > _PROBE_EVERY:
                 replica.probed_at = now
                 threading.Thread(target=_probe, args=(replica,), name="rulebook-probe", daemon=True).start()
-        return min(self.replicas, key=lambda replica: replica.shunned_at)
+        return min(candidates, key=lambda replica: (replica.shunned_at, failed.count(replica)))
+
+    def voters(self) -> list[Replica]:
+        """Returns the replicas that are not known to be observers."""
+        return [replica for replica in self.replicas if not replica.observer]
 
     def patience(self) -> float:
         return min(max(4 * self._latency, LEAST_PATIENCE), MOST_PATIENCE)
 
     def served(self, replica: Replica, latency: float) -> None:
-        replica.shunned_at = 0
+        replica.shunned_at = replica.silent_since = 0
         self._latency += (latency - self._latency) / 8
 
     def close(self) -> None:
@@ -73,7 +93,7 @@ def backoff(failures: int) -> float:
 def _probe(replica: Replica) -> None:
     with contextlib.suppress(Setback):
         list(replica.stream("/readyz", _PROBE_EVERY))
-        replica.shunned_at = 0
+        replica.shunned_at = replica.silent_since = 0
 
 
 def _load_tls(folder: Path) -> ssl.SSLContext | None:

@@ -2,10 +2,17 @@
 
 import base64
 import dataclasses
+import json
 import math
+import re
 import typing
 from collections.abc import Sequence
 from typing import Annotated, Any, Protocol
+
+# A shape is a type without its lists, which JSON shows, and with all integers alike. A struct's has its fields' shapes.
+Shape = str | dict[str, "Shape"]
+
+_NEGATIVE_ZERO = re.compile(rb"-0[,\]}]")
 
 
 class Misfit(ValueError):
@@ -24,6 +31,9 @@ class Misfit(ValueError):
 
 
 class Codec(Protocol):
+    @property
+    def shape(self) -> Shape: ...
+
     def encode(self, value: Any) -> Any:
         """Returns the JSON value, which is falsy only for a zero."""
 
@@ -51,6 +61,7 @@ class Between:
 
     least: int
     most: int
+    shape = "integer"
 
     def encode(self, value: Any) -> int:
         if isinstance(value, int) and not isinstance(value, bool) and self.least <= value <= self.most:
@@ -80,6 +91,8 @@ def _expect(value: Any, kind: type[_T]) -> _T:
 
 
 class _Bool:
+    shape = "bool"
+
     def encode(self, value: Any) -> bool:
         return _expect(value, bool)
 
@@ -88,6 +101,8 @@ class _Bool:
 
 
 class _Float:
+    shape = "float64"
+
     def encode(self, value: Any) -> str | int:
         if isinstance(value, bool) or not isinstance(value, (int, float)):
             raise Misfit(f"must be float, not {type(value).__name__}")
@@ -97,11 +112,13 @@ class _Float:
 
     def decode(self, value: Any) -> float:
         if isinstance(value, (int, float)) or value in (None, "NaN", "+Inf", "-Inf"):
-            return float(value or 0)
+            return 0.0 if value is None else float(value)
         raise Misfit("must be a number")
 
 
 class _String:
+    shape = "string"
+
     def encode(self, value: Any) -> str:
         text = _expect(value, str)
         try:
@@ -115,6 +132,8 @@ class _String:
 
 
 class _Bytes:
+    shape = "bytes"
+
     def encode(self, value: Any) -> str:
         if not isinstance(value, (bytes, bytearray)):
             raise Misfit(f"must be bytes, not {type(value).__name__}")
@@ -128,6 +147,10 @@ class _Bytes:
 class _List:
     item: Codec
     most: float
+
+    @property
+    def shape(self) -> Shape:
+        return self.item.shape
 
     def encode(self, value: Any) -> list[Any]:
         if not isinstance(value, Sequence) or isinstance(value, (str, bytes)):
@@ -148,6 +171,10 @@ class _List:
 @dataclasses.dataclass(frozen=True)
 class _Optional:
     struct: Codec
+
+    @property
+    def shape(self) -> Shape:
+        return self.struct.shape
 
     def encode(self, value: Any) -> Any:
         return None if value is None else self.struct.encode(value)
@@ -172,6 +199,7 @@ class _Struct:
             hint = hints[field.name]
             name = _mark(hint, Named) or Named(field.name)
             self.fields.append(_Field(field.name, name.name, _codec_of(hint), field.default is dataclasses.MISSING))
+        self.shape: Shape = {field.name: field.codec.shape for field in self.fields}
 
     def encode(self, value: Any) -> dict[str, Any]:
         """Leaves out the optional fields that are zero, so that rules which lack them take the call too."""
@@ -223,6 +251,26 @@ def encode(struct: object) -> dict[str, Any]:
     return _struct_of(type(struct)).encode(struct)
 
 
-def decode(cls: type[_T], members: object) -> _T:
-    struct: _T = _struct_of(cls).decode(members)
+def decode(cls: type[_T], members: object, described: Shape | None = None) -> _T:
+    """Takes the shape that the value's own version gives it, if that is known."""
+    codec = _struct_of(cls)
+    if described is not None:
+        _compare(codec.shape, described, "")
+    struct: _T = codec.decode(members)
     return struct
+
+
+def _compare(own: Shape, described: Shape, path: str) -> None:
+    if own == described:
+        return
+    if isinstance(own, str) or isinstance(described, str):
+        raise Misfit(f"has the type {described if isinstance(described, str) else 'struct'} in its version", path)
+    for name in own.keys() & described.keys():
+        _compare(own[name], described[name], f"{path}.{name}")
+
+
+def parse_json(text: bytes | bytearray) -> Any:
+    """Keeps the sign of the float -0, which looks like an integer."""
+    if _NEGATIVE_ZERO.search(text):
+        return json.loads(text, parse_int=lambda digits: -0.0 if digits == "-0" else int(digits))
+    return json.loads(text)

@@ -27,7 +27,7 @@ class Key:
         self.name = name
         self.first_sent = first_sent.astimezone(UTC)
         self.lifetime = lifetime
-        self._in_doubt = False  # a call with this key has ended as Unknown, and none has been answered since
+        self._calls: list[None] = []  # one item for each call that ran or may run. Threads may append and pop at once
 
     @classmethod
     def random(cls) -> "Key":

@@ -93,6 +93,9 @@ public final class Driver {
             }
             case "pay" -> pay(new PayArgs(words[1], Long.parseLong(words[2])), words.length == 3 ? Key.random() : keyOf(words));
             case "again" -> retry.get();
+            case "leave" -> leave(new PayArgs(words[1], Long.parseLong(words[2])), Key.random(), client);
+            case "hurry" -> "ok " + client.withTimeout(Duration.ofMillis(Long.parseLong(words[1]))).balance(new BalanceArgs()).reply();
+            case "say" -> "ok " + client.echo(new EchoArgs().withText(words[1])).reply().text();
             case "balance" -> "ok " + client.balance(new BalanceArgs().withAccount(words[1])).reply().balance();
             case "crash" -> "ok " + client.crash().reply();
             case "stamp" -> "ok " + client.stamp().reply().serial();
@@ -133,7 +136,14 @@ public final class Driver {
         return new Key(words[3], Instant.ofEpochSecond(Long.parseLong(words[4])), Duration.ofSeconds(Long.parseLong(words[5])));
     }
 
+    private String leave(PayArgs args, Key key, TillClient through) {
+        retry = () -> pay(args, key);
+        CompletableFuture.runAsync(() -> through.pay(args, key), NEW_THREAD);
+        return "left";
+    }
+
     private String pay(PayArgs args, Key key) {
+        retry = () -> pay(args, key);
         try {
             Answer<PayReply> answer = client.pay(args, key);
             assert answer.keptUntil().orElseThrow().isAfter(answer.time());
@@ -242,6 +252,8 @@ public final class Driver {
 
     private static void refusesMisfits() {
         var none = new EchoArgs();
+        assert none.toString().equals("{}") && none.line().price() == 0 : none; // The line's price is required, and nobody gave one.
+        assert !none.withLine(none.line().withTags(List.of("a"))).toString().contains("price");
         Map<String, Supplier<Object>> misfits = Map.of(
                 "i8", () -> none.withI8(128),
                 "u32", () -> none.withU32(-1),

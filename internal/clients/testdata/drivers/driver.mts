@@ -22,7 +22,8 @@ function describe(write: till.Write): string {
   return [...words, ...events.map((event) => `${event.key}=${event.value(till.PaidEvent).balance}`)].join("/");
 }
 
-async function pay(account: string, amount: bigint, key?: till.Key): Promise<string> {
+async function pay(account: string, amount: bigint, key = till.Key.random()): Promise<string> {
+  retry = () => pay(account, amount, key);
   try {
     const answer = await client.pay({ account, amount }, { key });
     assert(answer.keptUntil && answer.keptUntil > answer.time);
@@ -92,6 +93,21 @@ const commands: Record<string, (...words: string[]) => Promise<unknown>> = {
     return pay(account, BigInt(amount), key);
   },
   again: () => retry(),
+  async leave(account, amount) {
+    pay(account, BigInt(amount)).catch(explain);
+    return "left";
+  },
+  hurry: async (timeoutMs) => `ok ${(await client.balance({}, { timeoutMs: Number(timeoutMs) })).reply.balance}`,
+  say: async (text) => `ok ${(await client.echo({ text })).reply.text}`,
+  async flood(calls, timeoutMs) {
+    let unknown = 0;
+    const payOnce = () => client.pay({ account: "flood", amount: 1 }, { timeoutMs: Number(timeoutMs) });
+    const began = performance.now();
+    const ended = together(Number(calls), () => payOnce().catch((error) => (unknown += Number(error instanceof till.Unknown))));
+    const atOnce = performance.now() - began < Number(timeoutMs) / 10;
+    await ended;
+    return atOnce ? unknown : "stalled";
+  },
   balance: async (account) => `ok ${(await client.balance({ account })).reply.balance}`,
   crash: async () => `ok ${(await client.crash()).index}`,
   stamp: async () => `ok ${(await client.stamp()).reply.serial}`,

@@ -5,12 +5,16 @@ import itertools
 import math
 import os
 import pickle
+import socket
+import ssl
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from typing import Any
+from unittest import mock
 
 import till_client as till
 
@@ -46,12 +50,13 @@ class Driver:
 
     def pay(self, account: str, amount: str, *key: str) -> str:
         if not key:
-            return self._pay(account, int(amount), None)
+            return self._pay(account, int(amount), till.Key.random())
         name, first_sent, lifetime = key
         made = till.Key(name, datetime.fromtimestamp(int(first_sent), UTC), timedelta(seconds=int(lifetime)))
         return self._pay(account, int(amount), made)
 
-    def _pay(self, account: str, amount: int, key: till.Key | None) -> str:
+    def _pay(self, account: str, amount: int, key: till.Key) -> str:
+        self.retry = lambda: self._pay(account, amount, key)
         try:
             answer = self.client.pay(account=account, amount=amount, idempotency_key=key)
         except till.Unknown as unknown:
@@ -60,6 +65,18 @@ class Driver:
             raise
         assert answer.kept_until and answer.kept_until > answer.time
         return f"ok {answer.reply.balance}"
+
+    def leave(self, account: str, amount: str) -> str:
+        key, client = till.Key.random(), self.client
+        self.retry = lambda: self._pay(account, int(amount), key)
+        self.pool.submit(lambda: client.pay(account=account, amount=int(amount), idempotency_key=key))
+        return "left"
+
+    def hurry(self, timeout_ms: str) -> str:
+        return f"ok {self.client.balance(timeout=int(timeout_ms) / 1000).reply.balance}"
+
+    def say(self, text: str) -> str:
+        return f"ok {self.client.echo(text=text).reply.text}"
 
     def again(self) -> str:
         return self.retry()
@@ -136,6 +153,7 @@ class Driver:
         self._round_trips()
         self._refuses_misfits()
         self._survives_fork()
+        self._forks_outside_handshakes()
         return "checked"
 
     def _round_trips(self) -> None:
@@ -151,6 +169,7 @@ class Driver:
         nested = self.client.echo(line=line, lines=lines, ratios=[math.nan], pair=[1]).reply
         assert (nested.line.tags, nested.lines[0].price, nested.pair) == (["a", ""], 3, [1, 0])
         assert math.isnan(nested.ratios[0])
+        assert repr(self.client.echo(ratios=[-0.0, 0.0]).reply.ratios) == "[-0.0, 0.0]"
         odd = self.client.close_(from_=1, class_=2, a_b_2=3, a_b=4, proto=5, constructor=6, _2fa=7, timeout_=8, key=9)
         assert list(odd.raw["reply"].values()) == list(dataclasses.astuple(odd.reply)) == list(range(1, 10))
         try:
@@ -178,6 +197,32 @@ class Driver:
             os._exit(not right)
         assert right and os.waitpid(child, 0)[1] == 0
 
+    def _forks_outside_handshakes(self) -> None:
+        """A thread that is in OpenSSL may hold one of its locks, which the child would never get."""
+        began, inside, shake_hands = threading.Event(), list[None](), ssl.SSLObject.do_handshake
+
+        def slowly(tls: ssl.SSLObject) -> None:
+            inside.append(None)
+            began.set()
+            try:
+                time.sleep(0.05)
+                shake_hands(tls)
+            finally:
+                inside.pop()
+
+        with mock.patch.object(ssl.SSLObject, "do_handshake", slowly):
+            reader = self.pool.submit(lambda: next(self.client.feed()))
+            began.wait()
+            child = os.fork()
+            if not child:
+                os._exit(len(inside))
+        assert reader.result() and os.waitpid(child, 0)[1] == 0
+
+
+def look_up(host: Any, port: int, real: Any = socket.getaddrinfo, **options: Any) -> Any:
+    names = ["127.0.0.2", "127.0.0.1"] if host == b"till_1.test." else [host]
+    return [entry for name in names for entry in real(name, port, **options)]
+
 
 def obey(driver: Driver, command: str, *words: str) -> object:
     try:
@@ -193,6 +238,7 @@ def obey(driver: Driver, command: str, *words: str) -> object:
 
 
 if __name__ == "__main__":
+    mock.patch("socket.getaddrinfo", look_up).start()
     sole = Driver()
     for request in sys.stdin:
         print(obey(sole, *request.split()), flush=True)

@@ -1,17 +1,14 @@
 // Sends a call until it has an answer.
 
-import { setTimeout as sleep } from "node:timers/promises";
-
-import { backoffMs, Cluster, MOST_PATIENCE_MS } from "./cluster.js";
-import { type Codec, Misfit } from "./codec.js";
+import { Cluster } from "./cluster.js";
+import { type Codec, decode, Misfit } from "./codec.js";
 import { type FeedPart, type FeedQuery, Follower } from "./feed.js";
-import { headersOf, inDoubt, Key } from "./key.js";
+import { countCall, Key } from "./key.js";
 import { type Answer, Declined, Failed, type Raw, Refused, Setback, Unknown } from "./outcomes.js";
 import { Places } from "./places.js";
-import type { Replica } from "./replica.js";
+import { send } from "./tries.js";
+import { Versions } from "./versions.js";
 
-/** These refusals ask for a pause. Any other that is retryable asks for another replica. */
-const BUSY = new Set(["overloaded", "receipts_full", "catching_up", "not_ready", "record_stuck", "state_full"]);
 const MOST_BYTES = 1 << 20;
 const MOST_TRIES_UNDER_WAY = 256;
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
@@ -52,18 +49,20 @@ type AnswerLine = Raw & {
 /** What every client can do, whatever its rules. */
 export class BaseClient {
   readonly #cluster: Cluster;
+  readonly #versions: Versions;
   readonly #timeoutMs: number;
   readonly #places = new Places(MOST_TRIES_UNDER_WAY);
 
   /** Prepares a client, which may have any number of calls under way. It connects at its first call. */
   constructor({ folder, addresses = [], site, timeoutMs = 60_000 }: ClientOptions) {
     this.#cluster = new Cluster(folder, addresses, site);
+    this.#versions = new Versions(this.#cluster);
     this.#timeoutMs = checked(timeoutMs);
   }
 
   /** Yields every write that the query asks for, and a part at least once a second. It may throw `Refused`. */
   feed(query: FeedQuery = {}): AsyncGenerator<FeedPart, void> {
-    return new Follower(query).follow(this.#cluster, this.#timeoutMs);
+    return new Follower(query, this.#versions).follow(this.#cluster, this.#timeoutMs);
   }
 
   /** Closes the connections, and ends the feeds. A call that is under way makes no further try. */
@@ -78,7 +77,7 @@ export class BaseClient {
     { timeoutMs }: ReadOptions = {},
   ): Promise<Answer<Reply>> {
     try {
-      return answerOf(await this.#send(method, argsType.encode(args), undefined, timeoutMs), replyType);
+      return await this.#call(method, argsType.encode(args), replyType, undefined, this.#giveUp(timeoutMs));
     } catch (error) {
       throw new Refused(Setback.caught(error));
     }
@@ -95,82 +94,48 @@ export class BaseClient {
     if (!(key instanceof Key) || Object.keys(others).length > 0) {
       throw new TypeError("the options of a write are { key: new Key(name, firstSent), timeoutMs }");
     }
+    const [body, giveUp] = [argsType.encode(args), this.#giveUp(timeoutMs)];
+    countCall(key, +1); // Only a sure refusal takes this back, however else the call ends.
     try {
-      const answer = await this.#send(method, argsType.encode(args), key, timeoutMs);
-      inDoubt.delete(key);
-      return answerOf(answer, replyType);
+      return await this.#call(method, body, replyType, key, giveUp);
     } catch (error) {
       const setback = Setback.caught(error);
-      if (!setback.unknown && !inDoubt.has(key)) throw new Refused(setback);
-      inDoubt.add(key);
+      // After id_reused, what ran had other arguments.
+      if (!setback.unknown && (countCall(key, -1) === 0 || setback.code === "id_reused")) throw new Refused(setback);
       throw new Unknown(setback, key);
     }
   }
 
-  /** Returns the first answer, or throws a setback that is unknown if that of any try was. */
-  async #send(method: string, body: string, key: Key | undefined, timeoutMs = this.#timeoutMs): Promise<AnswerLine> {
+  #giveUp(timeoutMs = this.#timeoutMs): number {
+    return performance.now() + checked(timeoutMs);
+  }
+
+  async #call<Reply>(method: string, body: string, type: Codec<Reply>, key: Key | undefined, giveUp: number): Promise<Answer<Reply>> {
     if (Buffer.byteLength(body) > MOST_BYTES) {
       throw new Setback("too_large", `the arguments take ${Buffer.byteLength(body)} bytes as JSON`, { retryable: false });
     }
-    const cluster = this.#cluster;
-    const giveUp = performance.now() + checked(timeoutMs);
-    const untrusted = new Set<Replica>();
-    let verdict: Setback | undefined;
-    let [failures, silences, unknown] = [0, 0, false];
-    while (!cluster.closed && performance.now() < giveUp && (await this.#places.take(giveUp))) {
-      const replica = cluster.choose();
-      const began = performance.now();
-      const patienceMs = Math.min(cluster.patienceMs * 2 ** silences, MOST_PATIENCE_MS, giveUp - began);
-      let setback: Setback;
-      try {
-        if (cluster.closed) break;
-        const headers = key ? headersOf(key) : {};
-        const answer = await replica.post(`/v1/call/${method}?integers=strings`, headers, body, Math.ceil(patienceMs));
-        cluster.served(replica, performance.now() - began);
-        return answer as AnswerLine;
-      } catch (error) {
-        setback = Setback.caught(error);
-        if (setback.retryable && !BUSY.has(setback.code)) replica.shunnedAt = performance.now();
-      } finally {
-        this.#places.release();
+    const request = { path: `/v1/call/${method}?integers=strings`, body, key, places: this.#places };
+    const raw = (await send(this.#cluster, request, giveUp)) as AnswerLine;
+    const { index, history, version, outcome, reason = "" } = raw;
+    const keptUntil = raw.kept_until === undefined ? undefined : new Date(raw.kept_until);
+    const answer = <T>(reply: T) => ({ reply, index, history, version, time: new Date(raw.time), keptUntil, raw });
+    if (outcome === "failed") throw new Failed(reason, answer(undefined));
+    let reply: Reply;
+    try {
+      const shapes = await this.#versions.shapes(history, version, giveUp);
+      reply = decode(type, raw.reply, shapes.get(`reply ${method}`)) as Reply;
+    } catch (error) {
+      const ran = `the call was ${outcome} at index ${index}, but`;
+      if (error instanceof Misfit) {
+        const message = `${ran} the reply's ${error.message}: generate the client again`;
+        throw new Setback("other_types", message, { retryable: false, unknown: true });
       }
-      unknown ||= setback.unknown;
-      if (setback.code === "untrusted" && untrusted.add(replica).size === cluster.replicas.length) {
-        setback = new Setback(setback.code, setback.message, { retryable: false });
-      }
-      if (!verdict || !["silent", "unreachable"].includes(setback.code)) verdict = setback; // Those say least.
-      if (!setback.retryable) break;
-      failures++;
-      if (setback.code === "silent") {
-        silences++;
-        continue;
-      }
-      // A last try with no time for its answer would turn a sure refusal into an unknown.
-      const [pauseMs, reserveMs] = [backoffMs(failures), unknown ? 0 : Math.min(cluster.patienceMs, timeoutMs / 2)];
-      if (performance.now() + pauseMs + reserveMs > giveUp) break;
-      await sleep(pauseMs);
+      const { code, message, retryable } = Setback.caught(error);
+      throw new Setback(code, `${ran} its reply's type is not known: ${message}`, { retryable, unknown: true });
     }
-    if (cluster.closed) verdict = new Setback("closed", "the client was closed", { retryable: false });
-    verdict ??= new Setback("overloaded", "the time ran out while earlier calls were under way");
-    throw new Setback(verdict.code, verdict.message, { retryable: verdict.retryable, unknown });
+    if (outcome === "declined") throw new Declined(reason, answer(reply));
+    return answer(reply);
   }
-}
-
-function answerOf<Reply>(raw: AnswerLine, type: Codec<Reply>): Answer<Reply> {
-  const { index, history, version, outcome, reason = "" } = raw;
-  const keptUntil = raw.kept_until === undefined ? undefined : new Date(raw.kept_until);
-  const answer = <T>(reply: T) => ({ reply, index, history, version, time: new Date(raw.time), keptUntil, raw });
-  if (outcome === "failed") throw new Failed(reason, answer(undefined));
-  let reply: Reply;
-  try {
-    reply = type.decode(raw.reply) as Reply;
-  } catch (error) {
-    if (!(error instanceof Misfit)) throw error;
-    const message = `the call was ${outcome} at index ${index}, but the reply's ${error.message}: generate the client again`;
-    throw new Setback("other_types", message, { retryable: false, unknown: true });
-  }
-  if (outcome === "declined") throw new Declined(reason, answer(reply));
-  return answer(reply);
 }
 
 function checked(timeoutMs: number): number {

@@ -17,6 +17,7 @@ interface Member {
   readonly client: string;
   readonly site: string;
   readonly stage?: string;
+  readonly observer?: boolean;
 }
 
 /** Keeps to the first replica that serves. One that fails is shunned until it says that it is ready. */
@@ -27,11 +28,11 @@ export class Cluster {
 
   constructor(folder: string | undefined, addresses: readonly string[], site: string | undefined) {
     const credentials = folder === undefined ? undefined : loadCredentials(folder);
-    const members = addresses.length > 0 ? addresses.map((client) => ({ client, site: "" })) : loadMembers(folder);
+    const members: Member[] = addresses.length > 0 ? addresses.map((client) => ({ client, site: "" })) : loadMembers(folder);
     this.replicas = members
       .map((member) => ({ member, rank: Math.random() + (member.site === site ? 0 : 1) }))
       .sort((a, b) => a.rank - b.rank)
-      .map(({ member }) => new Replica(member.client, member.site, credentials));
+      .map(({ member }) => new Replica(member.client, member.site, credentials, member.observer ?? false));
     if (!credentials && !this.replicas.every((replica) => LOOPBACK.test(replica.host))) {
       throw new TypeError("a cluster beyond this machine needs a folder with ca.pem, cert.pem and key.pem");
     }
@@ -40,16 +41,33 @@ export class Cluster {
     }
   }
 
-  choose(): Replica {
+  /**
+   * Returns where to make a request's next try.
+   *
+   * A site's voters often fail together, and so do its observers. So those groups take turns once a try has failed.
+   */
+  choose(failed: readonly Replica[], needsVoter: boolean): Replica {
+    let candidates = needsVoter && this.voters.length > 0 ? this.voters : this.replicas;
+    if (failed.length > 0) {
+      const inGroup = ({ site, observer }: Replica) => failed.filter((other) => other.site === site && other.observer === observer).length;
+      const fewest = Math.min(...candidates.map(inGroup));
+      candidates = candidates.filter((replica) => inGroup(replica) === fewest);
+    }
     const now = performance.now();
-    for (const replica of this.replicas) {
-      if (!replica.shunnedAt) return replica;
-      if (now - Math.max(replica.shunnedAt, replica.probedAt) > PROBE_EVERY_MS) {
+    for (const replica of candidates) {
+      if (!replica.shunnedAt && !failed.includes(replica)) return replica;
+      if (replica.shunnedAt && now - Math.max(replica.shunnedAt, replica.probedAt) > PROBE_EVERY_MS) {
         replica.probedAt = now;
         probe(replica).catch(Setback.caught);
       }
     }
-    return this.replicas.reduce((best, replica) => (replica.shunnedAt < best.shunnedAt ? replica : best));
+    const failures = (replica: Replica) => failed.filter((other) => other === replica).length;
+    return candidates.reduce((best, next) => ((next.shunnedAt - best.shunnedAt || failures(next) - failures(best)) < 0 ? next : best));
+  }
+
+  /** The replicas that are not known to be observers. */
+  get voters(): readonly Replica[] {
+    return this.replicas.filter((replica) => !replica.observer);
   }
 
   get patienceMs(): number {
@@ -57,7 +75,7 @@ export class Cluster {
   }
 
   served(replica: Replica, latencyMs: number): void {
-    replica.shunnedAt = 0;
+    replica.shunnedAt = replica.silentSince = 0;
     this.#latencyMs += (latencyMs - this.#latencyMs) / 8;
   }
 
@@ -76,13 +94,14 @@ async function probe(replica: Replica): Promise<void> {
   const body = replica.stream("/readyz", PROBE_EVERY_MS);
   await body.next();
   await body.return();
-  replica.shunnedAt = 0;
+  replica.shunnedAt = replica.silentSince = 0;
 }
 
 function loadMembers(folder: string | undefined): Member[] {
   if (folder === undefined) throw new TypeError("give a folder of credentials, or the addresses of a dev cluster");
   const file = JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8")) as Record<string, Member[]>;
-  return [...(file["replicas"] ?? []), ...(file["observers"] ?? [])].filter((member) => member.stage !== "removed");
+  const observers = (file["observers"] ?? []).map((member) => ({ ...member, observer: true }));
+  return [...(file["replicas"] ?? []), ...observers].filter((member) => member.stage !== "removed");
 }
 
 function loadCredentials(folder: string): SecureContext | undefined {

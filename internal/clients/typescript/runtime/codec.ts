@@ -9,8 +9,12 @@ export type Received<T> = [T] extends [number | string | boolean | Uint8Array]
       ? readonly Received<Item>[]
       : { [Property in keyof T]-?: Received<Exclude<T[Property], undefined>> };
 
+/** A type without its lists, which JSON shows, and with all integers alike. A struct's has its fields' shapes. */
+export type Shape = string | { readonly [name: string]: Shape };
+
 /** How values of one type travel. */
 export interface Codec<T> {
+  readonly shape: Shape;
   /** Trusts nothing about the value, since JavaScript may call too. */
   encode(value: T): string;
   /** Takes `undefined` for a field that is absent, and so zero. */
@@ -37,7 +41,25 @@ function misfit(problem: string): never {
   throw new Misfit(problem);
 }
 
+/** Reads a value, given the shape that its own version gives it, if that is known. */
+export function decode<T>(type: Codec<T>, json: unknown, described: Shape | undefined): Received<T> {
+  if (described !== undefined) compare(type.shape, described, "");
+  return type.decode(json);
+}
+
+function compare(own: Shape, described: Shape, path: string): void {
+  if (typeof own === "string" || typeof described === "string") {
+    if (own !== described) throw new Misfit(`has the type ${typeof described === "string" ? described : "struct"} in its version`, path);
+    return;
+  }
+  for (const [name, shape] of Object.entries(own)) {
+    const other = Object.hasOwn(described, name) ? described[name] : undefined;
+    if (other !== undefined && other !== shape) compare(shape, other, `${path}.${name}`);
+  }
+}
+
 export const bool: Codec<boolean> = {
+  shape: "bool",
   encode: (value) => (typeof value === "boolean" ? String(value) : misfit("must be a boolean")),
   decode: (json = false) => (typeof json === "boolean" ? json : misfit("must be a boolean")),
 };
@@ -47,6 +69,7 @@ const DIGITS = /^-?\d+$/;
 function narrow(least: number, most: number): Codec<number> {
   const problem = `must be an integer from ${least} to ${most}`;
   return {
+    shape: "integer",
     encode: (value) => (Number.isInteger(value) && value >= least && value <= most ? String(value) : misfit(problem)),
     decode(json = 0) {
       const value = typeof json === "string" && DIGITS.test(json) ? Number(json) : json; // An upgrade may widen it.
@@ -58,6 +81,7 @@ function narrow(least: number, most: number): Codec<number> {
 function wide(least: bigint, most: bigint): Codec<bigint | number> {
   const problem = `must be an integer from ${least} to ${most}, and a bigint if it is beyond 2^53 - 1`;
   return {
+    shape: "integer",
     encode(value) {
       const exact = typeof value === "bigint" || Number.isSafeInteger(value);
       return exact && value >= least && value <= most ? String(value) : misfit(problem);
@@ -81,6 +105,7 @@ export const uint64 = wide(0n, 2n ** 64n - 1n);
 const NOT_FINITE = new Map<unknown, number>([["NaN", NaN], ["+Inf", Infinity], ["-Inf", -Infinity]]);
 
 export const float64: Codec<number> = {
+  shape: "float64",
   encode(value) {
     if (typeof value !== "number") return misfit("must be a number");
     return Object.is(value, -0) ? "-0" : `"${value}"`; // As a string, it can also be NaN or infinite.
@@ -89,6 +114,7 @@ export const float64: Codec<number> = {
 };
 
 export const string: Codec<string> = {
+  shape: "string",
   encode(value) {
     if (typeof value !== "string") return misfit("must be a string");
     return /\p{Surrogate}/u.test(value) ? misfit("has half of a surrogate pair") : JSON.stringify(value);
@@ -97,6 +123,7 @@ export const string: Codec<string> = {
 };
 
 export const bytes: Codec<Uint8Array> = {
+  shape: "bytes",
   encode(value) {
     if (!(value instanceof Uint8Array)) return misfit("must be a Uint8Array");
     return `"${Buffer.from(value.buffer, value.byteOffset, value.byteLength).toString("base64")}"`;
@@ -107,6 +134,7 @@ export const bytes: Codec<Uint8Array> = {
 /** Makes the codec of a list. The replica fills an array that is shorter than its length with zeros. */
 export function list<T>(item: Codec<T>, length = Infinity): Codec<readonly T[]> {
   return {
+    shape: item.shape,
     encode(value) {
       if (!Array.isArray(value)) return misfit("must be an array");
       if (value.length > length) return misfit(`must have at most ${length} items`);
@@ -143,13 +171,14 @@ function objectOf(value: unknown): Readonly<Record<string, unknown>> {
 }
 
 /** Makes the codec of a struct. It refuses a property that it does not know, and ignores such a field of a reply. */
-export function struct<T>(shape: { readonly [Property in keyof T]-?: Field }): Codec<T> {
-  const fields = Object.entries<Field>(shape);
+export function struct<T>(properties: { readonly [Property in keyof T]-?: Field }): Codec<T> {
+  const fields = Object.entries<Field>(properties);
   return {
+    shape: Object.fromEntries(fields.map(([, { name, codec }]) => [name, codec.shape])),
     encode(value) {
       const object = objectOf(value);
       for (const property in object) {
-        if (!Object.hasOwn(shape, property)) throw new Misfit("is not a field", `.${property}`);
+        if (!Object.hasOwn(properties, property)) throw new Misfit("is not a field", `.${property}`);
       }
       let text = "";
       for (const [property, { name, codec, required }] of fields) {

@@ -3,12 +3,15 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { backoffMs, type Cluster } from "./cluster.js";
-import type { Codec, Received } from "./codec.js";
+import { type Codec, decode, type Received } from "./codec.js";
 import { type Raw, type Refusal, Refused, Setback } from "./outcomes.js";
 import type { Replica } from "./replica.js";
+import type { Shapes, Versions } from "./versions.js";
 
 /** In this time a replica sends five progress marks. */
 const SILENCE_MS = 1000;
+/** What the rest of a request leaves of the limit on its headers. */
+const MOST_FILTER_BYTES = (16 << 10) - 512;
 
 /** A place in the feed. `{ index: 0 }` is its start. Save both fields, so as to learn of an override or a restore. */
 export interface Position {
@@ -92,16 +95,23 @@ type Line = WriteLine | { through: number; history: string } | Refusal;
 /** Reads the feed for one caller. */
 export class Follower {
   readonly #query: FeedQuery;
+  readonly #versions: Versions;
   #position: Position | undefined;
 
-  constructor(query: FeedQuery) {
+  constructor(query: FeedQuery, versions: Versions) {
     if (query.until !== undefined && !(query.until >= 1)) throw new RangeError("until is an index, from 1");
     this.#query = query;
+    this.#versions = versions;
     this.#position = query.after;
   }
 
   /** Tries the replicas in rounds. Each may hold another stretch, so one refusal is not the last word. */
   async *follow(cluster: Cluster, timeoutMs: number): AsyncGenerator<FeedPart, void> {
+    const size = String(this.#filters()).length;
+    if (size > MOST_FILTER_BYTES) {
+      const message = `the filters take ${size} bytes, and the limit is ${MOST_FILTER_BYTES}`;
+      throw new Refused(new Setback("too_large", message, { retryable: false }));
+    }
     let heardAt = performance.now();
     for (let idleRounds = 1; !cluster.closed; idleRounds++) {
       let final: Setback | undefined;
@@ -109,7 +119,7 @@ export class Follower {
       for (const replica of [...cluster.replicas].sort((a, b) => a.shunnedAt - b.shunnedAt)) {
         try {
           // Patience grows, since a slow link takes long over a large part.
-          for await (const part of this.#read(replica, SILENCE_MS * Math.max(idleRounds, 1))) {
+          for await (const part of this.#read(replica, SILENCE_MS * Math.max(idleRounds, 1), timeoutMs)) {
             yield part;
             heardAt = performance.now();
             idleRounds = 0;
@@ -133,9 +143,9 @@ export class Follower {
   }
 
   /** Yields what one replica has, and returns only once the feed has reached its end. */
-  async *#read(replica: Replica, patienceMs: number): AsyncGenerator<FeedPart, void> {
+  async *#read(replica: Replica, patienceMs: number, timeoutMs: number): AsyncGenerator<FeedPart, void> {
     let history = this.#position?.history;
-    let writes: Write[] = []; // They wait here until a mark has named their history.
+    let writes: WriteLine[] = []; // They wait here until a mark has named their history.
     let unfinished = "";
     for await (const chunk of replica.stream(this.#path(), patienceMs)) {
       unfinished += chunk;
@@ -150,13 +160,14 @@ export class Follower {
         } else if ("through" in line) {
           ({ through, history } = line);
         } else {
-          writes.push(writeOf(line));
+          writes.push(line);
           through = line.index;
         }
       }
       if (history && through !== undefined) {
         this.#position = { index: through, history };
-        yield { writes, position: { index: through, history } };
+        const shapes = await this.#shapes(writes, history, timeoutMs);
+        yield { writes: writes.map((line) => writeOf(line, shapes)), position: { index: through, history } };
         writes = [];
         if (through >= (this.#query.until ?? Infinity)) return;
       }
@@ -165,22 +176,44 @@ export class Follower {
     throw new Setback("unreachable", `${replica.address} ended the feed early`);
   }
 
+  /** Returns those of each version that some writes or their steps ran under. */
+  async #shapes(writes: readonly WriteLine[], history: string, timeoutMs: number): Promise<Map<number, Shapes>> {
+    const shapes = new Map<number, Shapes>();
+    try {
+      for (const { version } of writes.flatMap((write) => [write, ...(write.steps ?? [])])) {
+        if (!version || shapes.has(version)) continue;
+        shapes.set(version, await this.#versions.shapes(history, version, performance.now() + timeoutMs));
+      }
+    } catch (error) {
+      throw new Refused(Setback.caught(error)); // The request has had the whole timeout, at every replica.
+    }
+    return shapes;
+  }
+
+  #filters(): URLSearchParams {
+    const { methods = [], keys = [], events = [] } = this.#query;
+    const query = new URLSearchParams();
+    methods.forEach((method) => query.append("method", method));
+    keys.forEach((key) => query.append("key", key));
+    events.forEach((event) => query.append("event", event));
+    return query;
+  }
+
   #path(): string {
-    const { until = 0, methods = [], keys = [], events = [] } = this.#query;
-    const query = new URLSearchParams({ integers: "strings", until: String(until) });
+    const query = this.#filters();
+    query.set("integers", "strings");
+    query.set("until", String(this.#query.until ?? 0));
     if (this.#position) {
       query.set("after", String(this.#position.index));
       query.set("history", this.#position.history ?? "");
     }
-    methods.forEach((method) => query.append("method", method));
-    keys.forEach((key) => query.append("key", key));
-    events.forEach((event) => query.append("event", event));
     return `/v1/feed?${query}`;
   }
 }
 
-function writeOf(line: WriteLine): Write {
+function writeOf(line: WriteLine, shapes: ReadonlyMap<number, Shapes>): Write {
   const { index, version = 0, caller = "", method = "", keys = [], outcome = "", reason = "" } = line;
+  const own = shapes.get(version);
   return {
     index,
     version,
@@ -190,18 +223,23 @@ function writeOf(line: WriteLine): Write {
     keys,
     outcome,
     reason,
-    events: eventsOf(line.events),
-    steps: line.steps?.map(stepOf) ?? [],
+    events: eventsOf(line.events, own),
+    steps: line.steps?.map((step) => stepOf(step, shapes.get(step.version))) ?? [],
     raw: line,
-    args: (type) => type.decode(line.args),
-    reply: (type) => type.decode(line.reply),
+    args: (type) => decode(type, line.args, own?.get(`arguments ${method}`)),
+    reply: (type) => decode(type, line.reply, own?.get(`reply ${method}`)),
   };
 }
 
-function stepOf({ key, step, version, time, outcome, reason = "", events }: StepLine): Step {
-  return { key, name: step, version, time: new Date(time), outcome, reason, events: eventsOf(events, key) };
+function stepOf({ key, step, version, time, outcome, reason = "", events }: StepLine, shapes: Shapes | undefined): Step {
+  return { key, name: step, version, time: new Date(time), outcome, reason, events: eventsOf(events, shapes, key) };
 }
 
-function eventsOf(events: EventLine[] = [], keyOfStep = ""): Event[] {
-  return events.map((raw) => ({ key: raw.key ?? keyOfStep, name: raw.name, raw, value: (type) => type.decode(raw.value) }));
+function eventsOf(events: EventLine[] | undefined, shapes: Shapes | undefined, keyOfStep = ""): Event[] {
+  return (events ?? []).map((raw) => ({
+    key: raw.key ?? keyOfStep,
+    name: raw.name,
+    raw,
+    value: (type) => decode(type, raw.value, shapes?.get(`event ${raw.name}`)),
+  }));
 }

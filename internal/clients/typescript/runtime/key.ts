@@ -36,8 +36,14 @@ export class Key {
   }
 }
 
-/** The keys with which a call has ended as unknown, and none has been answered since. */
-export const inDoubt = new WeakSet<Key>();
+const calls = new WeakMap<Key, number>();
+
+/** Changes the count of a key's calls that ran or may run, and returns it. */
+export function countCall(key: Key, change: 1 | -1): number {
+  const count = (calls.get(key) ?? 0) + change;
+  calls.set(key, count);
+  return count;
+}
 
 export function headersOf(key: Key): Record<string, string> {
   // The deadline also binds a replica that is too old to know the time of first sending.

@@ -17,9 +17,10 @@ export class Places {
     }
     return new Promise((resolve) => {
       let waiting = true;
-      const timer = setTimeout(() => resolve((waiting = false)), Math.ceil(giveUp - performance.now()));
+      const timer = setTimeout(() => resolve((waiting = false)), Math.max(Math.ceil(giveUp - performance.now()), 1));
       this.#arriving.push(() => {
         clearTimeout(timer);
+        waiting &&= performance.now() < giveUp; // A busy process runs its timers late.
         resolve(waiting);
         return waiting;
       });

@@ -76,10 +76,13 @@ export class Replica {
   readonly credentials: tls.SecureContext | undefined;
   /** When it last failed, or 0 if it has served since. */
   shunnedAt = 0;
+  /** When a try began that was cut short, or 0 if it has served since. */
+  silentSince = 0;
   probedAt = 0;
+  observer: boolean;
   #shared: Connection | undefined;
 
-  constructor(address: string, site: string, credentials: tls.SecureContext | undefined) {
+  constructor(address: string, site: string, credentials: tls.SecureContext | undefined, observer: boolean) {
     const [, inBrackets, name, port] = /^(?:\[([\d:.a-f]+)\]|([\w.-]+)):(\d{1,5})$/i.exec(address) ?? [];
     const host = inBrackets ?? name;
     if (host === undefined || Number(port) > 65_535) {
@@ -90,10 +93,11 @@ export class Replica {
     this.port = Number(port);
     this.site = site;
     this.credentials = credentials;
+    this.observer = observer;
   }
 
-  /** Returns the answer to a call. */
-  async post(path: string, headers: Record<string, string>, body: string, patienceMs: number): Promise<Raw> {
+  /** Returns the answer to a call, or to a GET if there is no body. Silence counts only if the try is fair. */
+  async ask(path: string, headers: Record<string, string>, body: string | undefined, patienceMs: number, fair: boolean): Promise<Raw> {
     if (!this.#shared?.usable) this.#shared = new Connection(this);
     const connection = this.#shared;
     const began = performance.now();
@@ -102,18 +106,19 @@ export class Replica {
     connection.enter();
     try {
       await this.#open(connection, silence);
-      stream = connection.session.request({ ":method": "POST", ":path": path, ...headers });
-      stream.end(body);
+      stream = connection.session.request({ ":method": body ? "POST" : "GET", ":path": path, ...headers });
+      if (body) stream.end(body);
       const [status, text] = await silence.limit(responseOf(stream));
       connection.heardAt = performance.now();
       if (status !== 200) throw refusalIn(text);
       const answer = JSON.parse(text) as Raw;
-      if (!OUTCOMES.includes(answer["outcome"])) throw new Error("the outcome is none that this client knows");
+      if (body && !OUTCOMES.includes(answer["outcome"])) throw new Error("the outcome is none that this client knows");
       return answer;
     } catch (error) {
       stream?.close(http2.constants.NGHTTP2_CANCEL);
-      if (connection.heardAt < began) connection.retire();
-      throw this.#setbackOf(error, stream !== undefined);
+      const setback = this.#setbackOf(error, stream !== undefined);
+      if (connection.heardAt < began && (fair || setback.code !== "silent")) connection.retire();
+      throw setback;
     } finally {
       silence.end();
       connection.leave();

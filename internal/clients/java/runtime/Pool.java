@@ -1,0 +1,52 @@
+package rulebook;
+
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+
+/** The connections to all replicas. HttpClient cannot drop its idle ones, so it is replaced when they seem to be dead. */
+final class Pool {
+    /** One HttpClient, and when each replica last answered through it. */
+    record Generation(HttpClient http, Map<Replica, Long> heardAt) {}
+
+    private final SSLContext tls; // or null
+    private volatile Generation current;
+
+    Pool(SSLContext tls) {
+        this.tls = tls;
+        this.current = fresh();
+    }
+
+    Generation current() {
+        return current;
+    }
+
+    URI base(InetAddress address, int port) {
+        try {
+            return new URI(tls == null ? "http" : "https", null, address.getHostAddress(), port, null, null, null);
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    /** Starts afresh if a replica may have idle connections, and none has brought an answer since a request began. */
+    synchronized void failed(Generation used, Replica replica, long began) {
+        Long heardAt = used.heardAt().get(replica);
+        if (used == current && heardAt != null && heardAt - began < 0) {
+            current = fresh();
+        }
+    }
+
+    private Generation fresh() {
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(Duration.ofNanos(Cluster.MOST_PATIENCE));
+        return new Generation((tls == null ? builder : builder.sslContext(tls)).build(), new ConcurrentHashMap<>());
+    }
+}
