@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"strings"
@@ -30,14 +31,40 @@ func (c *Client) FindArchive(ctx context.Context, replica, place string) (found 
 	return reply.GetFound(), err
 }
 
-// SignedFrom returns the moment from which the cluster's archives must be signed, or nil if a replica knows of none yet.
-func (c *Client) SignedFrom(ctx context.Context) (from *protocol.Moment, _ error) {
-	reply, err := c.outlet(ctx, api.OutletKind_OUTLET_KIND_SIGNED_FROM, "", nil)
-	if err != nil {
-		return nil, err
+// SignedFrom returns the moment from which the cluster's archives must be signed. It needs no majority: it asks all the replicas,
+// and believes the first that names one. It returns nil if those that answer know of none.
+func (c *Client) SignedFrom(ctx context.Context) (*protocol.Moment, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	type result struct {
+		from *protocol.Moment
+		err  error
 	}
-	err = json.Unmarshal([]byte(reply.Note), &from)
-	return from, err
+	replicas := c.Replicas()
+	results := make(chan result, len(replicas))
+	for _, replica := range replicas {
+		go func() {
+			var r result
+			var reply *api.OutletReply
+			if r.err = c.askOnce(ctx, replica.Name, outletRequest(api.OutletKind_OUTLET_KIND_SIGNED_FROM, "", nil, &reply)); r.err == nil {
+				r.err = json.Unmarshal([]byte(reply.Note), &r.from)
+			}
+			results <- r
+		}()
+	}
+	var failure error
+	answered := false
+	for range replicas {
+		r := <-results
+		if r.err == nil && r.from != nil {
+			return r.from, nil
+		}
+		answered, failure = answered || r.err == nil, cmp.Or(r.err, failure)
+	}
+	if answered {
+		return nil, nil
+	}
+	return nil, failure
 }
 
 // NoteTopic replaces what these credentials have noted of a topic.

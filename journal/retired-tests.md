@@ -22,9 +22,9 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestACopyAtAGatewayOfRelease130GetsTheFirstAnswer`, `earlier-gateway.txtar` | Gateways before 1.4.0 are not supported. `successor.txtar` has the same case for one of 1.4.0 |
 | `TestTheTermsOutlastAShortOutageUnderRelease130sRules`, `TestTermsThatChangedDuringARollbackReplaceTheStoredOnesOnce`, `terms-after-a-rollback.txtar`, `stored-rules.txtar` | The gateway no longer serves the rules of 1.3.0: `TestAGatewayDoesNotStartOnTheRulesOfRelease130` |
 | `TestALineThatRelease130SentWholeGoesWholeAfterALoss`, `TestRelease130CannotFollowALiftedCursor` | Exporters before 1.4.0 are not supported, and [no program can tell that one has run](an-old-exporter-leaves-no-trace.md). `TestALiftedCursorOfRelease140IsFollowed` reads the cursor that the last one saved |
-| `from-1.3.0.txtar`, `rehearsal-beside-1.3.0.txtar`, `beside-level-3.txtar` | They start one release later, as `from-1.4.0.txtar`, `rehearsal-beside-1.4.0.txtar` and `beside-level-4.txtar`. The last has lost one step, which asked a replica of 1.2.0 to keep old rows |
+| `from-1.3.0.txtar`, `rehearsal-beside-1.3.0.txtar`, `beside-level-3.txtar` | They start one release later, as `from-1.5.0.txtar`, `rehearsal-beside-1.5.0.txtar` and `beside-level-5.txtar`. The last has lost one step, which asked a replica of 1.2.0 to keep old rows |
 | `client-of-1.2.0.txtar`, `client-of-1.2.0-meets-parts.txtar`, `TestACallerThatWouldOverlookABlockGetsNoAccount` | They tested the code for clients of 1.2.0, which [is gone](opening-level-6.md) |
-| `harmful-at-level-4.txtar`, `removal-waits-at-level-4.txt` | They needed a cluster that serves at level 4. `beside-level-4.txtar` shows that this release orders no command there |
+| `harmful-at-level-4.txtar`, `removal-waits-at-level-4.txt` | They needed a cluster that serves at level 4. `beside-level-5.txtar` shows that this release orders no command there |
 | `TestARaiseIsRefusedIfItWouldStopNewRecords` | The check has moved. `TestARaiseIsHeldUpIfItWouldStopNewRecords` has the same cases, and `small-disk-of-1.3.0.txtar` runs it on real programs |
 | `TestAnEarlierReplicaNeitherForksNorPassesARehearsal`, `TestOnlyReplicasOfOneReleaseMustAgree` | No replica before 1.4.0 rehearses beside this release, so all must agree: `TestReplicasThatCompareWritesDifferentlyBlockARehearsal`, `TestReplicasThatDisagreeBlockARehearsal` |
 | `TestTimersThatWereLeftOutAreNoPass` | Its half for level 4 is gone. The other is `TestTheTimersOfLargeKeysAreAllFollowed` |
@@ -40,3 +40,8 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestAClientAtItsLimitLeavesNoGap` | It tested [a rule for the gap that was not kept](beats-and-gaps.md), and went with it |
 | `TestEveryWorkerComesToEveryJob` | It tested [a way of waking workers that was not kept](waking-the-workers.md), and went with it |
 | `TestAnUsherWakesAFewWritersAtATimeAndInOrder`, `TestWritersThatAreStuckOrGoneKeepNoTurn` | They tested [a way of waking writers that lost](what-a-rewrite-adds.md), and went with it |
+| `from-1.4.0.txtar`, `from-1.4.0-with-faults.txtar`, `batch-of-1.4.0.txtar`, `probation-beside-1.4.0.txtar`, `rehearsal-beside-1.4.0.txtar`, `beside-level-4.txtar` | They now start one release later: `from-1.5.0.txtar`, `from-1.5.0-with-faults.txtar`, `batch-of-1.5.0.txtar`, `probation-beside-1.5.0.txtar`, `rehearsal-beside-1.5.0.txtar`, `beside-level-5.txtar` |
+| `required-beside-1.4.0.txtar` | No replica of that release serves beside this one. `module-of-1.4.0.txtar` keeps the steps for its modules |
+| `trust-x-raise.txtar` | Level 5 now raises itself, and nobody is asked whom to trust: `folders-of-1.4.0.txtar` |
+| `TestTheRaiseWaitsForAnArchiversFirstSignedSnapshot` | That raise can no longer wait: `TestAnUnsignedArchiveGoesOnAfterItsClusterHasRaisedItself` |
+| `TestTheGuardsCountAProbationsShadow`, `TestTheLastVotersOfEachLevelAreWarnedOf` | They tested what only a cluster that serves at level 5 needs |

@@ -3,13 +3,16 @@ package archive
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/archive/store"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
@@ -181,5 +184,33 @@ func TestAnUnsignedPastOpensButLeadsToNoLaterState(t *testing.T) {
 	until.Time = first.Machine().Time()
 	if _, err := restoreFrom(t, a, until); !isUnsigned(err) {
 		t.Errorf("a time after the raise gave %v", err)
+	}
+}
+
+// prunedMidway removes each snapshot, and every signature, just as a reader comes to look for the signature.
+type prunedMidway struct {
+	store.Store
+	dir string
+}
+
+func (s prunedMidway) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	if strings.HasPrefix(name, signatureFolder) {
+		if err := errors.Join(os.RemoveAll(filepath.Join(s.dir, snapshotFolder)), os.RemoveAll(filepath.Join(s.dir, signatureFolder))); err != nil {
+			return nil, err
+		}
+	}
+	return s.Store.Open(ctx, name)
+}
+
+func TestASnapshotThatIsPrunedWhileItLoadsIsNotCalledForged(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	l.archived(t, 1)
+	a := l.checked(t, l.dir)
+	_, snapshots, err := a.Survey(t.Context())
+	must(t, err)
+	a.store = prunedMidway{a.store, l.dir}
+	if _, err := a.LoadSnapshot(t.Context(), snapshots[0]); !isMissing(err) {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
+	"os"
+	"path/filepath"
 
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/replica/consensus"
@@ -25,6 +28,18 @@ var errUnplaced = errors.New("the log neither has the snapshot's last batch, nor
 
 // identity is what each of the archive's snapshots says in its header, unless a release before 1.4.0 saved it.
 func (a *Archive) identity() string { return a.cluster + "/" + a.id }
+
+// SnapshotAt returns the snapshot that has a file's name.
+func SnapshotAt(path string) (s Snapshot, ok bool) {
+	return parseSnapshotName(snapshotFolder + "/" + filepath.Base(path))
+}
+
+// IsSnapshot tells an archive's snapshot from a backup, by its name or its header. A forger chooses the header, and an operator the name.
+func IsSnapshot(file *os.File) bool {
+	_, named := SnapshotAt(file.Name())
+	meta, _, err := storage.ReadSnapshotFile(io.NewSectionReader(file, 0, math.MaxInt64))
+	return named || err == nil && meta.Archive != ""
+}
 
 // locate is place, but gives errUnplaced for a snapshot that passes for want of evidence.
 // The log has the first word, so a snapshot from another archive of the same cluster can stand in for a damaged one.

@@ -211,6 +211,10 @@ func (a *Archive) readWhole(ctx context.Context, name string, s Snapshot, rate i
 	if signed, err := a.isSigned(ctx, s, hex.EncodeToString(hash.Sum(nil))); signed || err != nil {
 		return false, err
 	}
+	// An archiver prunes a snapshot before its signature, and may have done both while this was reading.
+	if err := a.readSnapshot(ctx, name, s, 0, func(io.Reader) (Point, error) { return s.point(), nil }); err != nil {
+		return false, err
+	}
 	return true, a.refuseUnsigned(ctx, name, s.Index)
 }
 

@@ -281,7 +281,6 @@ func (a *archivedFeed) isAway(ctx context.Context, err error) bool {
 
 // behind returns a cluster's feed, with the archive filling in whatever its replicas no longer have.
 func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.FeedQuery) iter.Seq2[client.FeedPart, error] {
-	a.checker.signedFrom = live.SignedFrom // which may change while this runs, and is worth waiting for
 	return func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
 		return func(yield func(client.FeedPart, error) bool) {
 			pass := func(part client.FeedPart, err error) (more bool) {

@@ -118,7 +118,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder, fill 
 	err = dir.fill(ctx, func(draft string) (err error) {
 		if c.Restore != "" {
 			var point archive.Point
-			point, err = c.restore(ctx, out, c.Restore, draft, file, nil, nil)
+			point, err = c.restore(ctx, out, c.checker(out), c.Restore, draft, file, nil, nil)
 			file.StillAt = c.stillAt(point)
 		} else {
 			err = c.createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits(), []string{cluster.Developer}, fill)

@@ -87,7 +87,6 @@ func (c *mirrorCommand) Run(ctx context.Context, out *output) error {
 	}
 	logs.OutlastHangUps(out.logger())
 	return adviseOnUnsigned(mirror.Run(ctx, mirror.Config{
-		// Each attempt asks afresh from when signatures are required, since the level may be raised meanwhile.
 		Open:     func(ctx context.Context) (*archive.Archive, error) { return c.checker(out).open(ctx, c.Archive) },
 		Database: database, Since: c.Since.orZero(), KeptThrough: c.KeptThrough, Keep: c.Keep.Duration, KeepMovements: c.KeepMovements.Duration,
 		Connections: c.Connections, Log: out.logger(), Metrics: metrics,

@@ -91,6 +91,11 @@ func (c *cutoff) load(ctx context.Context, out *output, checker archiveChecker, 
 		return nil, err
 	}
 	defer file.Close()
+	if archive.IsSnapshot(file) {
+		if replay, err := checker.loadSnapshot(ctx, place); replay != nil || err != nil {
+			return replay, err
+		}
+	}
 	replay, err := node.OpenReplay(archive.Paced(ctx, file, 0))
 	if errors.Is(err, storage.ErrDamaged) {
 		err = fmt.Errorf("%w\nCopy the file again, or use another backup", err)
@@ -107,9 +112,19 @@ func (c *cutoff) replay(ctx context.Context, out *output, checker archiveChecker
 	if err != nil {
 		return nil, err
 	}
-	replay, err := replayArchive(ctx, out, a, until)
+	state, err := replayArchive(ctx, out, a, until)
 	if err != nil {
 		return nil, err
+	}
+	if err := checker.admit(state); err != nil {
+		state.Close()
+		return nil, err
+	}
+	replay := state.Replay
+	if c.UntilTime != nil && replay.Index() == 0 && replay.Machine().Usage().Records > 0 {
+		state.Close()
+		return nil, errors.New("that time is before the first command, and the ledger began with an import, whose time is not recorded. " +
+			"For the state as it was imported, give --until-index 0")
 	}
 	if active := replay.Catalog().Active(); active.Number > 1 && active.First == until.Index+1 {
 		out.say("Command %s activated version %d, so this state has that. For the last state under version %d, give --before-version %[2]d.",
@@ -122,14 +137,14 @@ func (c *cutoff) replay(ctx context.Context, out *output, checker archiveChecker
 const replayTries = 5
 
 // replayArchive begins again if an archiver prunes the log that it needs.
-func replayArchive(ctx context.Context, out *output, a *archive.Archive, until node.Until) (*node.Replay, error) {
+func replayArchive(ctx context.Context, out *output, a *archive.Archive, until node.Until) (*archive.State, error) {
 	for tries := 1; ; tries++ {
 		state, err := loadArchive(ctx, out, a, until)
 		if err != nil {
 			return nil, err
 		}
 		if err = advance(ctx, out, state, until, nil); err == nil {
-			return state.Replay, nil
+			return state, nil
 		}
 		if state.Close(); !errors.Is(err, archive.ErrPruned) {
 			return nil, err

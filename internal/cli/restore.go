@@ -42,13 +42,15 @@ func (*restoreCommand) Help() string {
 
 The new cluster has its own history, id and authority, so the old replicas cannot join it, callers need new credentials, and it needs a new archive. Commands after that index are not in it. Stop the old cluster first.
 
+Whoever can write to an archive's store could forge a state. So a restore from an archive, or from one of its snapshots, needs --credentials of the old cluster, or --allow-unsigned.
+
 If the state is large, run this on one replica's machine, and name that replica in --state-on.
 
 	rulebook restore monday.backup --dir prod2 \
 	  --replica a1@A=10.0.1.1:7100:7200 \
 	  --replica b1@B=10.0.2.1:7100:7200 \
 	  --replica c1@C=10.0.3.1:7100:7200
-	rulebook restore s3://ledger/prod --before-version 7 --state-on a1 --dir prod2 --replica ...`
+	rulebook restore s3://ledger/prod --credentials prod/operator --before-version 7 --state-on a1 --dir prod2 --replica ...`
 }
 
 func (c *restoreCommand) Run(ctx context.Context, out *output) error {
@@ -56,12 +58,17 @@ func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 		cluster.File
 		Restored archive.Point `json:"restored"`
 	}
+	if c.namesItsOwnCredentials() {
+		c.Credentials = ""
+	}
+	checker := c.checker(out)
+	checker.strict = !c.AllowUnsigned
 	var err error
-	if c.former, err = c.checker(out).lineage(ctx, c.From); err != nil {
+	if c.former, err = checker.lineage(ctx, c.From); err != nil {
 		return err
 	}
 	report.File, err = c.found(ctx, true, func(dir string, f cluster.File) (err error) {
-		report.Restored, err = c.restore(ctx, out, c.From, dir, f, c.StateOn, notedRevoked(out, c.Credentials))
+		report.Restored, err = c.restore(ctx, out, checker, c.From, dir, f, c.StateOn, notedRevoked(out, c.Credentials))
 		return err
 	})
 	if err != nil {
@@ -78,8 +85,15 @@ func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 	})
 }
 
+// namesItsOwnCredentials reports whether they are a folder that this restore will make, as when $RULEBOOK_CREDENTIALS is set beforehand.
+func (c *restoreCommand) namesItsOwnCredentials() bool {
+	parent, _ := filepath.Abs(filepath.Join(c.Credentials, ".."))
+	dir, err := filepath.Abs(c.Dir)
+	return err == nil && c.Credentials != "" && !exists(c.Credentials) && parent == dir
+}
+
 // restore writes a new cluster's first disks, and says which state they hold.
-func (c *restoring) restore(ctx context.Context, out *output, place, dir string, f cluster.File, stateOn, revoked []string) (archive.Point, error) {
+func (c *restoring) restore(ctx context.Context, out *output, checker archiveChecker, place, dir string, f cluster.File, stateOn, revoked []string) (archive.Point, error) {
 	if f.EmptyVolumes && len(stateOn) > 0 {
 		return archive.Point{}, errors.New("--state-on chooses among first disks, and --empty-volumes makes none: leave one out")
 	}
@@ -87,10 +101,6 @@ func (c *restoring) restore(ctx context.Context, out *output, place, dir string,
 		if _, ok := f.Number(name); !ok {
 			return archive.Point{}, fmt.Errorf("--state-on names %s, which no --replica does", name)
 		}
-	}
-	checker := c.checker(out)
-	if checker.credentials == nil && isArchive(place) {
-		out.say("The archive's signatures are not checked. That takes the old cluster's --credentials.")
 	}
 	replay, err := c.load(ctx, out, checker, place)
 	if err != nil {

@@ -94,3 +94,23 @@ func TestANameThatStoppedEarlierIsNoSuccessor(t *testing.T) {
 		t.Error("a name that has taken the archive up again is no successor")
 	}
 }
+
+func TestAnArchiveThatAnotherNameKeepsUpIsNotBehind(t *testing.T) {
+	var as archives
+	as.note(ArchiveReport{Name: "vault", By: "operator", Level: 6, Batch: 10, Time: 1, AlarmAfter: 10 * time.Second}, 0)
+	as.note(ArchiveReport{Name: "vault", By: "archiver", Level: 7, Batch: 90, Time: int64(time.Minute), AlarmAfter: 10 * time.Second}, time.Minute)
+	for at, behind := range map[time.Duration]bool{time.Minute: false, time.Hour: true} {
+		s := status.Status{Time: time.Unix(0, int64(at))}
+		as.describe(&s, at)
+		alarms := strings.Join(s.Alarms, "\n")
+		if strings.Contains(alarms, "behind") != behind || !strings.Contains(alarms, "still kept for operator") {
+			t.Errorf("after %v, the alarms are %q", at, alarms)
+		}
+		if shown := s.Archives[0]; len(s.Archives) != 1 || shown.LagSeconds != (at-time.Minute).Seconds() || shown.Level != 7 {
+			t.Errorf("after %v, it shows %+v", at, s.Archives)
+		}
+	}
+	if wanted := as.wanted(0); wanted != 10 {
+		t.Errorf("another name's word has let the log go through batch %d", wanted)
+	}
+}

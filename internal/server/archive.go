@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -19,15 +22,38 @@ func (s *service) ReadReleased(ctx context.Context, request *api.ReleasedRequest
 		return nil, notOffered("its log")
 	}
 	log, err := s.recovery.ReadReleased(consensus.Position{Term: request.After.GetTerm(), Index: request.After.GetIndex()})
-	if refusal := cmp.Or(s.stillOperator(connOf(ctx)), s.mayHaveRecords(connOf(ctx))); refusal != nil {
+	if refusal := cmp.Or(s.stillOperator(connOf(ctx)), s.mayHaveRecords(connOf(ctx)), s.mayArchive(connOf(ctx))); refusal != nil {
 		return nil, grpcError(refusal)
 	}
 	return releasedLog(log, err)
 }
 
+// An archiver is what has been reported on a connection.
+type archiver struct {
+	level atomic.Uint32 // the highest that it supports, or 0 before its first report
+	began atomic.Bool   // it found no archive in its place
+}
+
+// mayArchive keeps the log from an archiver that lacks the cluster's level, since nobody could follow what it would write.
+func (s *service) mayArchive(c *conn) *api.Refusal {
+	catalog, level := s.backend.Catalog(), int(c.archiver.level.Load())
+	if catalog == nil || level == 0 || level >= catalog.Level {
+		return nil
+	}
+	if catalog.Level == int(release.SignedArchives) && c.archiver.began.Load() { // Release 1.5.0 says 5 until it has a signed snapshot, and then needs the log first.
+		return nil
+	}
+	return refuse(protocol.WrongLevel, "the cluster is at format level %d, and this archiver supports only level %d. Run rulebook %s there",
+		catalog.Level, level, release.Version)
+}
+
 func (s *service) ReportArchive(ctx context.Context, r *api.ArchiveReport) (*api.ReleasedLog, error) {
 	if s.recovery == nil {
 		return nil, notOffered("its log")
+	}
+	own := &connOf(ctx).archiver
+	if own.level.Store(r.Level); r.Id == "none" {
+		own.began.Store(true)
 	}
 	log, err := s.recovery.ReportArchive(replica.ArchiveReport{
 		Name: clip(r.Name, archiveNameBytes), ID: clip(r.Id, archiveNameBytes), By: connOf(ctx).member.Name,

@@ -17,17 +17,20 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A new history hid a method](a-new-history-hid-a-method.md)
 - [A panic in the loop hung the replica](a-panic-hung-the-loop.md)
 - [A copy of a past state showed a later balance](a-past-copy-shows-a-later-balance.md)
+- [A snapshot that was pruned while it loaded was called forged](a-pruned-snapshot-is-called-forged.md)
 - [The raise to level 6 rolled back sound rules](a-raise-rolls-back-sound-rules.md)
 - [A refund was never paid in a cluster that had imported an export](a-refund-is-never-paid-after-an-import.md)
 - [One overcharge was refunded to two keys](a-refund-is-paid-to-two-keys.md)
 - [A file of refunds paid for charges that a restore had undone](a-refund-outlives-its-charges.md)
 - [A repeated probe hung a test of the transport](a-repeated-probe-hangs-a-test.md)
 - [A replica crashed as it started, on the tests' cache of machine code](a-replica-crashes-on-cached-code.md)
+- [A restore accepted a forged archive](a-restore-accepts-a-forged-archive.md)
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
 - [A sheet took `4,477` for a prefix](a-sheet-takes-a-key-in-a-number-format.md)
 - [A single service takes another single service's terms](a-single-service-takes-another-singles-terms.md)
 - [A store that faltered ended its readers](a-store-that-falters-ends-its-readers.md)
+- [A time before an import gave the imported balances](a-time-before-an-import-gives-its-balances.md)
 - [A voter that briefly could not map memory stayed halted](a-voter-without-memory-stays-halted.md)
 - [A write overtook those that the brokers had lost](a-write-overtakes-what-the-brokers-lost.md)
 - [Behind a proxy, a site's return stalled the cluster with handshakes that had been given up](abandoned-handshakes-stall-a-return.md)
@@ -38,9 +41,12 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`voters add` with one cluster's credentials and another's folder stopped that other cluster](add-with-wrong-folder-stops-other-cluster.md)
 - [An address in another spelling was an unknown subscriber](address-in-another-spelling-is-an-unknown-subscriber.md)
 - [After a lost request, an overshoot takes its neighbour's terms](after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md)
+- [An archive was reported as behind for ever, once its archiver had changed its name](an-archive-is-behind-once-its-archiver-changes-name.md)
+- [An edited file of calls ran again under a colleague's name](an-edited-file-runs-again-under-another-name.md)
 - [A killed voter was not excused, if the leader had no link to it just then](an-ending-that-the-leader-missed.md)
 - [An import misread an export of another layout with the same fields](an-export-of-another-layout-is-misread.md)
 - [An interrupted import blamed its file](an-interrupted-import-blames-its-file.md)
+- [An archiver that was too old spoilt the archive](an-old-archiver-spoils-the-archive.md)
 - [An overshoot is billed on a neighbour's terms](an-overshoot-is-billed-on-a-neighbours-terms.md)
 - [An overshoot lets a top-up be granted twice](an-overshoot-lets-a-top-up-be-granted-twice.md)
 - [An overshoot takes an overtaken report's cover](an-overshoot-takes-an-overtaken-reports-cover.md)
@@ -500,6 +506,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A report on one service did not draw on a grant that was made to several](report-on-part-of-a-grant-is-uncovered.md)
 - [With `--answers /dev/stdout > FILE`, the report overwrote the first answers](report-overwrites-answers-on-standard-output.md)
 - [A request that ran out of fuel lost its usage](request-out-of-fuel-loses-its-usage.md)
+- [Requests that are no calls crowded out the calls](requests-that-are-no-calls-crowd-out-the-calls.md)
 - [A resend of a removed method was refused in its key's last minute](resend-refused-in-a-keys-last-minute.md)
 - [A call ran again when its application resent it under a new name](resend-under-a-new-name-runs-again.md)
 - [`resolve` contradicted what a learner or an observer had released](resolve-contradicts-an-observer.md)
@@ -574,6 +581,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The time went back within a key, after a scheduled conversion](scheduled-conversion-sees-a-later-time-than-its-timers.md)
 - [A repair that was scheduled for a migration stopped a later job](scheduled-repair-takes-over-a-later-job.md)
 - [A scheduled rewrite removed a field that nobody had named](scheduled-rewrite-removes-a-field-unnamed.md)
+- [Nothing could use an archive in SeaweedFS without a region](seaweedfs-needs-a-region.md)
 - [An idle archiver chained on to a segment that had been replaced](second-archiver-breaks-the-chain-after-a-rewrite.md)
 - [A call that began again was given its answers by position alone](second-attempt-of-a-call-is-replayed-by-position.md)
 - [A second node's stored events were refused after a long backlog](second-backlog-is-refused.md)

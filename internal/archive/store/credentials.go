@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
@@ -28,11 +29,14 @@ func newKeyChain() *credentials.Credentials {
 }
 
 func places() []credentials.Provider {
-	role := new(credentials.IAM)
-	if !slices.ContainsFunc(roleVariables, func(name string) bool { return os.Getenv(name) != "" }) {
-		role.Endpoint = os.Getenv(metadataVariable) // The library would ask it for a container's role too.
+	all := []credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}
+	switch {
+	case slices.ContainsFunc(roleVariables, func(name string) bool { return os.Getenv(name) != "" }):
+		return append(all, new(credentials.IAM)) // With an endpoint, the library would ask that for a container's role too.
+	case strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true"):
+		return all
 	}
-	return []credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), role}
+	return append(all, &credentials.IAM{Endpoint: os.Getenv(metadataVariable)})
 }
 
 func (c *keyChain) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {

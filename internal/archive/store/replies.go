@@ -125,6 +125,9 @@ func checkDocument(r *http.Request, reply *http.Response, root string) error {
 		return fmt.Errorf("it is not whole XML, so perhaps a balancer has lost the server: %v", err)
 	case d.XMLName.Local != root && d.Code != "":
 		return fmt.Errorf("it holds the error %s: %s", d.Code, d.Message)
+	case root == "LocationConstraint" && d.XMLName.Local == "CreateBucketConfiguration": // as SeaweedFS wraps it
+	case root == "LocationConstraint" && d.XMLName.Local != root:
+		return fmt.Errorf("it holds <%s>, and not the bucket's region. With $AWS_REGION set, that is not asked for", d.XMLName.Local)
 	case d.XMLName.Local != root:
 		return fmt.Errorf("it holds <%s>, and not <%s>", d.XMLName.Local, root)
 	case d.Code == minio.NoSuchBucket: // which a server also says while it starts, or while its disks are away

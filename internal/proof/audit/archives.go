@@ -198,7 +198,7 @@ func (a *audit) checkArchive(s *shelf) (index uint64) {
 // mustRestore serves an archive's state as another cluster, with the state on one disk. Its records must be those of that index,
 // and a write from before it must get its first answer.
 func (a *audit) mustRestore(s *shelf, index uint64) {
-	b, end := a.annex("restore", s.folder, "--until-index", fmt.Sprint(index), "--state-on", roster[a.random.IntN(len(voters))])
+	b, end := a.annex("restore", s.folder, "--credentials", a.home+"/operator", "--until-index", fmt.Sprint(index), "--state-on", roster[a.random.IntN(len(voters))])
 	defer end()
 	if x := b.export("--timeout", "1m"); x.Index > 0 {
 		x.Via, x.Index = "a restored cluster", index // only reads and sweeps have run since

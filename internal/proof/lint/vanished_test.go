@@ -14,7 +14,7 @@ import (
 
 const (
 	// lastRelease is the commit from which the tests are followed.
-	lastRelease = "c67cb472"
+	lastRelease = "1944ce24"
 	// retiredTests says what became of each test that is gone.
 	retiredTests = "journal/retired-tests.md"
 )
