@@ -31,7 +31,8 @@ func (c *Client) Position(ctx context.Context, sequence ID) (at Position, err er
 	return at, err
 }
 
-// Begun returns the places in a list of those sequences that have begun. It takes from 1 to api.MaxSequences.
+// Begun returns the places in a list of those sequences that have begun, or whose first eight bytes an unrelated name has claimed as a hash.
+// It takes from 1 to api.MaxSequences.
 func (c *Client) Begun(ctx context.Context, sequences []ID) (places []uint32, err error) {
 	request := new(api.PositionRequest)
 	for _, id := range sequences {

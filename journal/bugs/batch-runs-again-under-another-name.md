@@ -17,7 +17,7 @@ No result or hash changes, so it works at level 5, and knows the files that rele
 **What a stranger gains.** One bit, about a file whose calls and key it has guessed, for 4 KiB of its quota a guess. It can also claim such a file first, which a new key undoes. It learns no name, position or answer, and cannot stop a file that has begun.
 Numbers below 2³² are never compared, since those are the positions of sequences.
 
-**What is left.** A replica of 1.4.0 does not answer the question, and that release's command claims only files with a key. A name that was forbidden the first call has still claimed the file, so another needs a new key. An edited file under another name is a new file.
+**What is left.** A replica of 1.5.0 does not answer the question, and that release's command claims only files with a key. A name that was forbidden the first call has still claimed the file, so another needs a new key.
 
 **Tests.** `TestAFileThatAnotherNameHasBegunIsRefused`, `TestOfTwoNamesThatBeginAFileTogetherAtMostOneRunsIt`, `TestOnlyAHashThatIsClaimedCanBeContested`, `batch-credentials.txtar` and `batch-of-1.4.0.txtar`.
 

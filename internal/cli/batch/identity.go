@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -21,7 +22,7 @@ import (
 var ErrAmbiguous = errors.New("take out any calls that have run, and give the rest a new --key")
 
 // ErrAnotherName refuses a file that may have run under other credentials. How far it got there is private to those.
-var ErrAnotherName = errors.New("another caller or operator has set out to run this file, so some or all of its calls may have run. " +
+var ErrAnotherName = errors.New("another caller or operator has set out to run this file, or another form of it, so some or all of its calls may have run. " +
 	"Repeat the command with its credentials. Or look for the calls in the feed, " + ErrAmbiguous.Error())
 
 // textSum begins the hash of a file's lines as they are spelt. Releases before 1.4.0 ran the file under that id.
@@ -82,7 +83,13 @@ func (f *File) idUnder(ctx context.Context, rules *client.Description) (client.I
 
 // locate sets the run's id, and returns how far the file has got.
 func (r *Run) locate(ctx context.Context) (at client.Position, err error) {
-	if r.untyped, err = r.idUnder(ctx, nil); err != nil {
+	r.untyped, err = r.identify(ctx, nil, func(e entry, _, _ hash.Hash) error {
+		if r.key != "" && (e.number == 1 || e.number == r.Calls) {
+			r.ends = append(r.ends, claimID("end %q %s\n", r.key, r.appendPlainly(nil, e, nil)))
+		}
+		return nil
+	})
+	if err != nil {
 		return at, err
 	}
 	typed, err := r.idUnder(ctx, r.rules)
@@ -126,7 +133,7 @@ func (r *Run) firstID(ctx context.Context, typed client.ID) (client.ID, error) {
 	return r.idUnder(ctx, rules)
 }
 
-// refuseIfExtended fails if the file begins with all the calls of one that the cluster remembers under the same key, or under none.
+// refuseIfExtended fails if the file begins with all the calls of one that the cluster remembers under the same key, or under none, of any name.
 func (r *Run) refuseIfExtended(ctx context.Context, rules *client.Description) error {
 	var ids []client.ID
 	var lines []uint64 // with which the file of each id ends
@@ -144,8 +151,8 @@ func (r *Run) refuseIfExtended(ctx context.Context, rules *client.Description) e
 		}
 		longest := begun[len(begun)-1]
 		at, err := r.Cluster.Position(ctx, ids[longest])
-		if err != nil {
-			return err
+		if err != nil || at.Ran == 0 {
+			return cmp.Or(err, fmt.Errorf("through line %d, %w", lines[longest], ErrAnotherName))
 		}
 		return fmt.Errorf("through line %d, this is a file that the cluster remembers, and that has run through its call %d: %w", lines[longest], at.Ran, ErrAmbiguous)
 	})
@@ -166,6 +173,15 @@ func (r *Run) claim(ctx context.Context) (refusal error) {
 		case !claim.Ours:
 			return fmt.Errorf("the key %q belongs to a file with other calls until %s: %w", r.key, claim.Until.Format(time.DateOnly), ErrAmbiguous)
 		case claim.Contested:
+			refusal = ErrAnotherName
+		}
+	}
+	// Two names may use one key for unrelated files. If their first or last calls are the same too, one is an edited form of the other.
+	for _, end := range r.ends {
+		claim, err := r.Cluster.Stake(ctx, end, binary.LittleEndian.Uint64(end[:]))
+		if err != nil {
+			return err
+		} else if claim.Contested {
 			refusal = ErrAnotherName
 		}
 	}

@@ -183,6 +183,23 @@ func TestAFileThatAnotherNameHasBegunIsRefused(t *testing.T) {
 	mall.want("add", "april", ten, nil, 44) // A key alone is nobody's.
 }
 
+func TestAnEditedFormOfAnotherNamesFileIsRefused(t *testing.T) {
+	all := banksOf(t, "shop")
+	line := func(amounts ...int) (text string) {
+		for _, amount := range amounts {
+			text += `{"account": "ann", "amount": ` + strconv.Itoa(amount) + "}\n"
+		}
+		return text
+	}
+	for i, edited := range []string{line(1, 2, 3, 4), line(0, 1, 2, 3), line(9, 2, 3), line(1, 9, 3), line(1, 2, 9), line(2, 3), line(1)} {
+		all[0].want("add", strconv.Itoa(i), line(1, 2, 3), nil, int64(6+6*i))
+		all[1].want("add", strconv.Itoa(i), edited, ErrAnotherName, int64(6+6*i))
+	}
+	all[0].want("add", "", line(1, 2), nil, 45)
+	all[1].want("add", "", line(1, 2, 4), ErrAnotherName, 45)
+	all[1].want("add", "", line(1, 4), nil, 50) // as under the same name
+}
+
 // The file's id depends on the method's types, which an upgrade may change.
 func TestAnotherNamesFileIsKnownUnderOtherTypes(t *testing.T) {
 	all := banksOf(t, "shop")

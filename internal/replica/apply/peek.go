@@ -2,6 +2,7 @@ package apply
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"example.com/rulebook/internal/machine"
@@ -13,7 +14,7 @@ import (
 // at the end of a turn, and shown once a majority attests that batch. It is read again only if the batch is undone.
 type Peek struct {
 	Key []byte
-	// Sequences, unless it is nil, asks in place of a record which of these have begun, of the caller By.
+	// Sequences, unless it is nil, asks in place of a record which of these the caller By has begun, or another has claimed the start of.
 	Sequences []command.ID
 	// Claim, unless it is 0, asks in place of a record whether another than By has claimed that hash.
 	Claim uint64
@@ -83,7 +84,7 @@ func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
 func begun(m *machine.Machine, p *Peek) (places []uint32) {
 	call := command.Command{By: p.By}
 	for place, id := range p.Sequences {
-		if call.ID = id; m.RanInSequence(&call) > 0 {
+		if call.ID = id; m.RanInSequence(&call) > 0 || m.Contested(p.By, binary.LittleEndian.Uint64(id[:])) {
 			places = append(places, uint32(place))
 		}
 	}
