@@ -31,7 +31,7 @@ func (s *service) ReadReleased(ctx context.Context, request *api.ReleasedRequest
 // An archiver is what has been reported on a connection.
 type archiver struct {
 	level atomic.Uint32 // the highest that it supports, or 0 before its first report
-	began atomic.Bool   // it found no archive in its place
+	began atomic.Bool   // at that report, the replica knew of no archive in its place
 }
 
 // mayArchive keeps the log from an archiver that lacks the cluster's level, since nobody could follow what it would write.
@@ -51,15 +51,14 @@ func (s *service) ReportArchive(ctx context.Context, r *api.ArchiveReport) (*api
 	if s.recovery == nil {
 		return nil, notOffered("its log")
 	}
-	own := &connOf(ctx).archiver
-	if own.level.Store(r.Level); r.Id == "none" {
-		own.began.Store(true)
-	}
 	log, err := s.recovery.ReportArchive(replica.ArchiveReport{
 		Name: clip(r.Name, archiveNameBytes), ID: clip(r.Id, archiveNameBytes), By: connOf(ctx).member.Name,
 		Level: int(r.Level), Batch: r.Batch, Index: r.Index, Time: r.Time,
 		AlarmAfter: time.Duration(r.AlarmAfterMilliseconds) * time.Millisecond, Trouble: clip(r.Trouble, archiveTroubleBytes),
 	})
+	if own := &connOf(ctx).archiver; own.level.Swap(r.Level) == 0 {
+		own.began.Store(!log.Remembers)
+	}
 	// The report is taken all the same, since log that is let go can never be archived.
 	if refusal := s.mayHaveRecords(connOf(ctx)); refusal != nil {
 		if log.Remembers {

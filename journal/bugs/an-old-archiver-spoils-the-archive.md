@@ -9,7 +9,7 @@
 **Fix.** A connection remembers the level of its last report, and gets no log while that is below the cluster's. The report itself is still taken, so the archiver's trouble shows as an alarm.
 
 Refusing the report was the first idea. But release 1.5.0 reports level 5 until it has a signed snapshot, so that would have stopped sound archivers during the roll.
-For the same reason, one that has just found its place empty is still served at level 6.
+For the same reason, one that begins an archive which the replica does not know is still served at level 6.
 
 **What is left.** An archiver of 1.4.0 that begins a new archive at level 6 writes it unsigned. One of 1.5.0 whose archive has no sound signed snapshot waits until it is replaced, and says so.
 
