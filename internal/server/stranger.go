@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"example.com/rulebook/internal/server/budget"
+	"example.com/rulebook/internal/server/conns"
 )
 
 const (
@@ -19,7 +20,7 @@ var errLongGreeting = errors.New("the handshake is too long")
 // stranger is a socket that has yet to show a certificate. TLS would gather 256 KiB of it before checking anything.
 type stranger struct {
 	net.Conn
-	large     *connLimit // which it enters once it has sent more than is usual
+	large     *conns.Limit // which it enters once it has sent more than is usual
 	turnstile *turnstile
 	inside    bool // of that
 	read      int
@@ -28,8 +29,8 @@ type stranger struct {
 
 // newLargeGreetings lets long handshakes take a quarter as much as the budget.
 // They are not charged to it, or a stranger could have a member's connection closed.
-func newLargeGreetings(b *budget.Budget) *connLimit {
-	return newConnLimit(int(b.Limit()/4/(bufferCopies*mostGreeting))+1, 0)
+func newLargeGreetings(b *budget.Budget) *conns.Limit {
+	return conns.NewLimit(int(b.Limit()/4/(bufferCopies*mostGreeting))+1, 0)
 }
 
 func (s *stranger) Read(b []byte) (int, error) {
@@ -43,7 +44,7 @@ func (s *stranger) Read(b []byte) (int, error) {
 	n, err := s.Conn.Read(b[:min(len(b), mostGreeting-s.read)])
 	s.inside = err == nil && s.turnstile.enter()
 	if s.read <= usualGreeting && s.read+n > usualGreeting {
-		s.large.enter(s.Conn)
+		s.large.Enter(s.Conn)
 	}
 	s.read += n
 	return n, err
@@ -65,5 +66,5 @@ func (s *stranger) stepOut() {
 func (s *stranger) leave() {
 	s.stepOut()
 	s.known = true
-	s.large.leave(s.Conn)
+	s.large.Leave(s.Conn)
 }

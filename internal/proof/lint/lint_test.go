@@ -25,7 +25,7 @@ var layers = []string{
 	"internal/replica/recent", "internal/replica/apply", "internal/replica/upgrade", "internal/replica/state", "internal/replica",
 	"internal/node/storage", "internal/node/transport", "internal/node",
 	"api", "internal/framed", "client", "internal/kafka",
-	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server/neighbour", "internal/server/readers", "internal/server",
+	"internal/server/budget", "internal/server/conns", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server/neighbour", "internal/server/readers", "internal/server",
 	"internal/archive/store", "internal/archive", "internal/export", "internal/mirror", "internal/importer", "internal/rerate",
 	"internal/clients", "internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
 	"examples", "workloads", "internal/proof/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/changing", "cmd/rulebook/archiving",

@@ -197,6 +197,20 @@ func TestAResponseIsChargedUntilTheClientTakesIt(t *testing.T) {
 	})
 }
 
+func TestAResponseThatWaitsKeepsNothingOfItsMaker(t *testing.T) {
+	play(t, func(p *peer) {
+		p.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+		p.want("SETTINGS")
+		p.open(1, "/wait", true)
+		r := <-p.waiting
+		r.Reply(echo("answer"), 0)
+		p.want("HEADERS")
+		if synctest.Wait(); r.responder != nil {
+			t.Error("the responder is kept")
+		}
+	})
+}
+
 // Reply waits for the lock under which a write is put together, and the replica's loop calls Reply.
 func TestAWindowThatOpensWideIsFilledALittleAtATime(t *testing.T) {
 	play(t, func(p *peer) {

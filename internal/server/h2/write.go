@@ -53,8 +53,10 @@ func (c *connection) write(leave <-chan struct{}) {
 				c.ready = slices.Insert(c.ready, 0, ready[i:]...)
 				break
 			}
+			responder := r.responder
+			r.responder = nil // which may hold far more than a response that waits for its window
 			c.mu.Unlock()
-			response := r.responder.Respond(body[:0])
+			response := responder.Respond(body[:0])
 			c.mu.Lock()
 			c.respond(r, response)
 			body = reuse(response.Body)

@@ -1,4 +1,4 @@
-package server
+package conns
 
 import (
 	"fmt"
@@ -16,16 +16,16 @@ type visitor struct {
 func (v *visitor) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(v.host)} }
 func (v *visitor) Close() error         { v.closed = true; return nil }
 
-func arrive(l *connLimit, host string) *visitor {
+func arrive(l *Limit, host string) *visitor {
 	v := &visitor{host: host}
-	l.enter(v)
+	l.Enter(v)
 	return v
 }
 
-func join(l *connLimit, member string, n int) (all []*visitor) {
+func join(l *Limit, member string, n int) (all []*visitor) {
 	for range n {
 		v := arrive(l, "::1")
-		l.grant(v, member)
+		l.Grant(v, member)
 		all = append(all, v)
 	}
 	return all
@@ -36,27 +36,27 @@ func stayed(all []*visitor) int {
 }
 
 func TestStrangersCannotTakeEverySlot(t *testing.T) {
-	l := newConnLimit(3, 2)
+	l := NewLimit(3, 2)
 	member := join(l, "ann", 1)[0]
 	stranger, second, newcomer := arrive(l, "::1"), arrive(l, "::1"), arrive(l, "::1")
 	if !stranger.closed || second.closed || newcomer.closed || member.closed {
 		t.Fatal("the oldest stranger did not make way")
 	}
-	l.grant(stranger, "ann") // too late
-	l.leave(stranger)
-	l.grant(newcomer, "ann")
+	l.Grant(stranger, "ann") // too late
+	l.Leave(stranger)
+	l.Grant(newcomer, "ann")
 	if stayed(join(l, "ann", 1)) != 0 {
 		t.Fatal("a member got one more slot than there are")
 	}
-	l.leave(member)
-	l.leave(member)
+	l.Leave(member)
+	l.Leave(member)
 	if stayed(join(l, "ann", 2)) != 1 || newcomer.closed {
 		t.Fatal("a member's slot was not freed, once")
 	}
 }
 
 func TestAFloodOfStrangersLeavesOtherHostsAlone(t *testing.T) {
-	l := newConnLimit(14, 10)
+	l := NewLimit(14, 10)
 	members, slow := join(l, "greedy", 10), arrive(l, "::2")
 	for range 100 {
 		arrive(l, "::1")
@@ -67,7 +67,7 @@ func TestAFloodOfStrangersLeavesOtherHostsAlone(t *testing.T) {
 }
 
 func TestGreedyMembersSettleAtEqualShares(t *testing.T) {
-	l := newConnLimit(102, 101)
+	l := NewLimit(102, 101)
 	honest, first, second := join(l, "honest", 30), join(l, "first", 200), join(l, "second", 200)
 	shares := func() string { return fmt.Sprint(stayed(honest), stayed(first), stayed(second)) }
 	if got := shares(); got != "30 36 35" || stayed(first[:36]) != 36 {

@@ -1,4 +1,5 @@
-package server
+// Package conns shares out the connections of a port.
+package conns
 
 import (
 	"container/list"
@@ -6,7 +7,7 @@ import (
 	"sync"
 )
 
-// connLimit bounds a port's connections, so that nobody can keep anyone else out.
+// Limit bounds a port's connections, so that nobody can keep anyone else out.
 //
 // A connection is a stranger's until it shows a certificate, and then a member's. Members have
 // fewer slots than the total, so there is always space in which to show a certificate. When the
@@ -15,36 +16,37 @@ import (
 // A member may have every slot that nobody else wants. When all are taken, the member that has
 // the most gives up its newest, but only to one that will still have no more than it.
 // So greedy members settle at equal shares, and one below that share loses nothing.
-type connLimit struct {
+type Limit struct {
 	total, slots int
 
 	mu                 sync.Mutex
-	strangers, members connGroups
+	strangers, members groups
 }
 
-func newConnLimit(total, slots int) *connLimit {
-	return &connLimit{total: total, slots: slots, strangers: newConnGroups(), members: newConnGroups()}
+// NewLimit allows total connections, of which so many slots may be members'.
+func NewLimit(total, slots int) *Limit {
+	return &Limit{total: total, slots: slots, strangers: newGroups(), members: newGroups()}
 }
 
-// enter takes in a stranger.
-func (l *connLimit) enter(c net.Conn) {
+// Enter takes in a stranger.
+func (l *Limit) Enter(c net.Conn) {
 	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.strangers.all)+len(l.members.all) == l.total {
 		l.strangers.expel(l.strangers.longest().Front())
 	}
-	l.strangers.add(heldConn{c, host})
+	l.strangers.add(Held{c, host})
 }
 
-// grant gives a member's connection a slot. It returns the connection that was closed for want of one, which may be the newcomer.
-func (l *connLimit) grant(c net.Conn, member string) (loser *heldConn) {
+// Grant gives a member's connection a slot. It returns the connection that was closed for want of one, which may be the newcomer.
+func (l *Limit) Grant(c net.Conn, member string) (loser *Held) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.strangers.remove(c) {
 		return nil // it has made way already
 	}
-	line := l.members.add(heldConn{c, member})
+	line := l.members.add(Held{c, member})
 	if len(l.members.all) <= l.slots {
 		return nil
 	}
@@ -54,42 +56,43 @@ func (l *connLimit) grant(c net.Conn, member string) (loser *heldConn) {
 	return l.members.expel(line.Back())
 }
 
-// leave may be called more than once.
-func (l *connLimit) leave(c net.Conn) {
+// Leave may be called more than once.
+func (l *Limit) Leave(c net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.strangers.remove(c)
 	l.members.remove(c)
 }
 
-type heldConn struct {
-	conn   net.Conn
-	holder string // a stranger's host, or a member's name
+// Held is a connection, and whose it is.
+type Held struct {
+	Conn   net.Conn
+	Holder string // a stranger's host, or a member's name
 }
 
-// connGroups keeps connections in a line for each holder, oldest first.
-type connGroups struct {
+// groups keeps connections in a line for each holder, oldest first.
+type groups struct {
 	all   map[net.Conn]*list.Element
 	lines map[string]*list.List
 }
 
-func newConnGroups() connGroups {
-	return connGroups{map[net.Conn]*list.Element{}, map[string]*list.List{}}
+func newGroups() groups {
+	return groups{map[net.Conn]*list.Element{}, map[string]*list.List{}}
 }
 
-func (c connGroups) add(g heldConn) (line *list.List) {
-	if line = c.lines[g.holder]; line == nil {
+func (c groups) add(g Held) (line *list.List) {
+	if line = c.lines[g.Holder]; line == nil {
 		line = list.New()
-		c.lines[g.holder] = line
+		c.lines[g.Holder] = line
 	}
-	c.all[g.conn] = line.PushBack(g)
+	c.all[g.Conn] = line.PushBack(g)
 	return line
 }
 
-func (c connGroups) remove(conn net.Conn) (found bool) {
+func (c groups) remove(conn net.Conn) (found bool) {
 	e, found := c.all[conn]
 	if found {
-		holder := e.Value.(heldConn).holder
+		holder := e.Value.(Held).Holder
 		if c.lines[holder].Remove(e); c.lines[holder].Len() == 0 {
 			delete(c.lines, holder)
 		}
@@ -98,14 +101,14 @@ func (c connGroups) remove(conn net.Conn) (found bool) {
 	return found
 }
 
-func (c connGroups) expel(e *list.Element) *heldConn {
-	g := e.Value.(heldConn)
-	c.remove(g.conn)
-	g.conn.Close()
+func (c groups) expel(e *list.Element) *Held {
+	g := e.Value.(Held)
+	c.remove(g.Conn)
+	g.Conn.Close()
 	return &g
 }
 
-func (c connGroups) longest() (longest *list.List) {
+func (c groups) longest() (longest *list.List) {
 	for _, line := range c.lines {
 		if longest == nil || line.Len() > longest.Len() {
 			longest = line
