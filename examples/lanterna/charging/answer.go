@@ -19,6 +19,12 @@ const (
 	grantExpired    = "grant_expired"     // the answer is older than its grant could be
 )
 
+// Two of the rules' reasons.
+const (
+	chargedBefore = "charged_before"
+	countedOnline = "counted_online"
+)
+
 // reportWithin is the least time that is left for the report on a grant that was answered late.
 const reportWithin = 30 * time.Second
 
@@ -26,6 +32,7 @@ const reportWithin = 30 * time.Second
 var results = map[string]Result{
 	"":                      Success,
 	"repeated":              Success, // it was charged long ago
+	chargedBefore:           Success,
 	"insufficient_funds":    LimitReached,
 	"too_many_sessions":     ServiceDenied,
 	"too_many_reservations": ServiceDenied,
@@ -37,6 +44,7 @@ var results = map[string]Result{
 	"session_closed":        UnknownSession,
 	"unknown_service":       RatingFailed,
 	ambiguousQuota:          RatingFailed,
+	countedOnline:           RatingFailed,
 	noUnit:                  RatingFailed,
 	otherUnit:               RatingFailed,
 	badUnits:                RatingFailed,
@@ -56,21 +64,18 @@ func shorten(reply *tariff.Credit, age time.Duration) {
 
 // reasonOf corrects a decline whose result would tell the peer to forget usage that may never have been charged.
 func (c *Call) reasonOf(ran *client.Answer) string {
-	if ran.Reason != "repeated" {
+	if ran.Reason != "repeated" && ran.Reason != chargedBefore {
 		return ran.Reason
 	}
-	// So new a copy would have found its receipt. And the account does not remember whether it believed so large a report.
-	if c.request.Once || ran.Time.Before(time.Unix(int64(c.request.Made), 0).Add(receiptLife)) || slices.ContainsFunc(c.Args.Services, mayBeImpossible) {
+	// So new a copy would have found its receipt.
+	if c.request.Once || ran.Time.Before(time.Unix(int64(c.request.Made), 0).Add(receiptLife)) {
+		return "too_late"
+	}
+	// Earlier rules did not note whether they believed so large a report.
+	if ran.Reason == "repeated" && c.Args.MayBeImpossible() {
 		return "too_late"
 	}
 	return ran.Reason
-}
-
-func mayBeImpossible(use tariff.ServiceUse) bool {
-	return slices.ContainsFunc(append([]tariff.Count{{Service: use.Service, Used: use.Used}}, use.Others...), func(c tariff.Count) bool {
-		unit, _ := UnitOf(c.Service)
-		return c.Used > services[unit].believed
-	})
 }
 
 // Answer turns what the rules said into the answer to the request.
@@ -112,7 +117,7 @@ func (c *Call) addGrants(answer *Answer, reply *tariff.Credit) {
 		if given.Recounted && e.refusal == otherUnit && !hasMoney(s) && (!s.Asks || r.Kind == Termination) {
 			e.refusal = ""
 		}
-		if e.refusal == tooManyServices && given.Refusal != "" { // which means that its usage was not charged either
+		if e.refusal == tooManyServices && given.Refusal != "" || given.Refusal == badUnits || given.Refusal == countedOnline { // which means that its usage was not charged either
 			e.refusal = ""
 		}
 		refusal := cmp.Or(e.refusal, given.Refusal, declined)

@@ -25,35 +25,50 @@ func (c *Call) condense() {
 		}
 	}
 	c.Args.Former = nil
-	c.sum()
-	summed := c.groupsToSum()
-	for i := range c.Args.Services {
-		if use := &c.Args.Services[i]; summed[use.Group] {
-			use.Part = tariff.SumPart
+	uses, entries := c.Args.Services, c.entries
+	// The rules judge a sum as one report, so one that may be impossible stays apart. If those are too many, only the larger ones do.
+	for leeway := int64(1); ; leeway *= 4 {
+		apart := func(use tariff.ServiceUse) bool { return use.Used/leeway > tariff.AlwaysPossible(use.Service) }
+		c.Args.Services, c.entries = uses, slices.Clone(entries)
+		c.fit(apart)
+		if len(c.Args.Services) <= tariff.MaxServices || !slices.ContainsFunc(c.Args.Services, apart) {
+			break
 		}
 	}
-	c.sum()
+	if last := uses[len(uses)-1]; last.Hint() != 0 && len(c.Args.Services) < tariff.MaxServices {
+		c.Args.Services = append(c.Args.Services, last)
+	}
 }
 
-// groupsToSum chooses as few rating groups as will do, since a sum ends no grant, and does not say which it has used.
-func (c *Call) groupsToSum() map[uint32]bool {
+// fit adds up the entries of each name, and then those of as few rating groups as will do, since a sum ends no grant, and does not say which it has used.
+func (c *Call) fit(apart func(tariff.ServiceUse) bool) {
+	c.sum(apart)
+	stays := func(use tariff.ServiceUse) bool { return apart(use) || use.Part == tariff.OfflinePart }
 	sizes := map[uint32]int{}
 	for _, use := range c.Args.Services {
-		sizes[use.Group]++
+		if !stays(use) {
+			sizes[use.Group]++
+		}
 	}
 	chosen, excess := map[uint32]bool{}, len(c.Args.Services)-tariff.MaxServices
 	for _, group := range slices.SortedFunc(maps.Keys(sizes), func(a, b uint32) int { return cmp.Or(sizes[b]-sizes[a], cmp.Compare(a, b)) }) {
 		chosen[group] = excess > 0
 		excess -= sizes[group] - 1
 	}
-	return chosen
+	for i, use := range c.Args.Services {
+		if chosen[use.Group] && !stays(use) {
+			c.Args.Services[i].Part = tariff.SumPart
+		}
+	}
+	c.sum(apart)
 }
 
 // sum leaves in the arguments one entry for each name that has usage, and none that wants anything. A rating group has only one service.
-func (c *Call) sum() {
+func (c *Call) sum(apart func(tariff.ServiceUse) bool) {
 	type name struct {
 		group uint32
 		part  uint64
+		alone int
 	}
 	var sums []tariff.ServiceUse
 	places, moved := map[name]int{}, make([]int, len(c.Args.Services))
@@ -62,7 +77,10 @@ func (c *Call) sum() {
 			moved[i] = leftOut
 			continue
 		}
-		its := name{use.Group, use.Part}
+		its := name{group: use.Group, part: use.Part}
+		if apart(use) {
+			its.alone = i + 1
+		}
 		if _, found := places[its]; !found {
 			places[its] = len(sums)
 			sums = append(sums, tariff.ServiceUse{Group: use.Group, Part: use.Part, Service: use.Service})

@@ -1,7 +1,9 @@
 package charging
 
 import (
+	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
 	"time"
@@ -70,8 +72,17 @@ func (x *exchange) chooseLife() (refusal *Answer) {
 	return nil
 }
 
-// otherForms returns the calls that an earlier copy of the request may have been: with an earlier date, or at a gateway with another setting for events.
+// otherForms returns the calls that an earlier copy of the request may have been: at a gateway of the previous release,
+// with no date or an earlier one, or at a gateway with another setting for events.
 func (x *exchange) otherForms() (forms []*tariff.CreditRequest) {
+	if form := x.earlierForm(); form != nil {
+		forms = append(forms, form)
+	}
+	if x.request.Unsteady && !x.request.Redated {
+		form := *x.Args
+		form.Made, form.Kept = 0, 0
+		forms = append(forms, &form)
+	}
 	for earlier := uint32(0); x.request.Redated && earlier <= mostRedated; earlier++ {
 		form := *x.Args
 		form.Made, form.Kept = x.request.Made-earlier, uint32(receiptLife/time.Second)
@@ -88,6 +99,30 @@ func (x *exchange) otherForms() (forms []*tariff.CreditRequest) {
 		}
 	}
 	return forms
+}
+
+// earlierForm returns the call that the previous release made of the request, if that is another.
+func (x *exchange) earlierForm() *tariff.CreditRequest {
+	if x.request.Earlier == nil || x.lightened {
+		return nil
+	}
+	call, refusal := x.config.Terms.CallOf(x.request.Earlier())
+	if refusal != nil || call.Args.Made == x.request.Made && reflect.DeepEqual(call.Args.Services, x.Args.Services) {
+		return nil
+	}
+	call.Args.Kept = cmp.Or(x.Args.Kept, uint32(receiptLife/time.Second))
+	return call.Args
+}
+
+// placeholder is a call that the rules decline. It takes the id of an event that is to be refused,
+// so that its first copy, which may still be on its way, is not paid for afterwards.
+func (x *exchange) placeholder() *tariff.CreditRequest {
+	return &tariff.CreditRequest{Account: x.Args.Account, Kind: "placeholder"}
+}
+
+// findFirst answers a request that may not run.
+func (x *exchange) findFirst() {
+	x.lookFor(append([]*tariff.CreditRequest{x.Args}, x.otherForms()...), errNoFirst)
 }
 
 // lookFor tries whether the receipt that has the request's id is that of one of these calls, and ends with the failure if it is not.

@@ -197,13 +197,16 @@ func (g *Gateway) Handle(r *Request, from Peer, answer func(*Answer)) {
 }
 
 func (x *exchange) send() {
-	if x.request.OnlyCopy {
-		x.lookFor(append([]*tariff.CreditRequest{x.Args}, x.otherForms()...), errNoFirst)
+	if x.request.OnlyCopy && x.request.Kind != Event {
+		x.findFirst()
 		return
 	}
 	x.sent = time.Now()
 	// A request that waited for room among the long receipts would have admission refuse those that need none.
 	command := client.Command{Method: method, Args: x.Args, ID: x.id(), Deadline: x.deadline, Lifetime: x.life, FailIfFull: x.life > receiptLife}
+	if x.request.OnlyCopy {
+		command.Args, command.Lifetime, command.FailIfFull = x.placeholder(), receiptLife, false
+	}
 	if x.inDoubt { // The client dates a first attempt itself.
 		command.FirstSent = x.firstSent
 	}
@@ -212,9 +215,14 @@ func (x *exchange) send() {
 		command.Deadline = now.Add(min(0, x.firstSent.Add(resendFor).Sub(now)) + protocol.ArrivalWait)
 	}
 	x.cluster.Go(command, func(ran client.Answer, err error) {
-		if hasCode(err, protocol.IDReused) && !x.request.Once {
+		switch taken := hasCode(err, protocol.IDReused) && !x.request.Once; {
+		case x.request.OnlyCopy && err == nil:
+			x.done(client.Answer{}, errNoFirst)
+		case x.request.OnlyCopy && taken:
+			x.findFirst()
+		case taken:
 			x.lookFor(x.otherForms(), err)
-		} else {
+		default:
 			x.ran(ran, err)
 		}
 	})

@@ -40,6 +40,10 @@ type Request struct {
 	Mark uint32
 	// Redated is set for a copy of an update that may have the time at which it was sent again, in place of the first one's.
 	Redated bool
+	// Unsteady is set for an update of which a copy may have been Redated.
+	Unsteady bool
+	// Earlier, if it is set, returns the request as the previous release read it.
+	Earlier func() *Request
 	// OnlyCopy is set for a request that could have run under another name. It gets an earlier copy's answer, and never runs.
 	OnlyCopy bool
 	// Once is set for a request that nothing tells from another which says the same. Its Mark is random, so that it gets no other's answer.
@@ -55,6 +59,8 @@ type Service struct {
 	Group  uint32 // the rating group
 	Part   uint64 // of that group, as in tariff.ServiceUse
 	Former uint32 // as in tariff.CreditRequest
+	// Ungrouped is set if the network has left out the rating group, so that Group is 0.
+	Ungrouped bool
 	// Bare is set for units that have no result of their own, so that theirs is the whole request's.
 	Bare bool
 	Used Units

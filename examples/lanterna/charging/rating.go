@@ -12,14 +12,12 @@ type service struct {
 	name string
 	// usual is granted when a request names no amount, and most is all that the rules take at once.
 	usual, most int64
-	// believed is the most that the rules take from a report however young its session is.
-	believed int64
 }
 
 var services = [...]service{
-	Octets:  {"data", 1_000_000, 1e12, 112_500_000_000},
-	Events:  {"sms", 1, 1e9, 9000},
-	Seconds: {"voice", 60, 1e9, 900},
+	Octets:  {"data", 1_000_000, 1e12},
+	Events:  {"sms", 1, 1e9},
+	Seconds: {"voice", 60, 1e9},
 }
 
 // UnitOf returns the unit of the service that has a name: data, sms or voice.
@@ -57,6 +55,10 @@ func (t *Terms) rateReport(usual string, s *Service) rating {
 		if used := s.Used.Of(other); other != unit && s.Used.Names(other) && used <= services[other].most && !s.Used.IsUnclear(other) {
 			r.others = append(r.others, tariff.Count{Service: services[other].name, Used: used})
 		}
+	}
+	// The rules take an entry of group 0 with none of its own units for a report on another group's grant. This one is no such thing.
+	if s.Group == 0 && r.used == 0 && (!s.Ungrouped || s.Used.Names(unit)) {
+		r.others = nil
 	}
 	switch {
 	case r.used > services[unit].most, s.Used.IsUnclear(unit):

@@ -84,7 +84,7 @@ func (t *Terms) CallOf(r *Request) (_ *Call, refusal *Answer) {
 	if r.Kind != Event && len(c.Args.Services) > tariff.MaxServices {
 		c.condense()
 	}
-	if r.Mark != 0 { // A receipt answers only the same arguments, and the rules ignore these.
+	if r.Mark != 0 { // A receipt answers only the same arguments, and the rules charge nothing by these.
 		c.Args.Former = append(c.Args.Former, r.Mark)
 	}
 	return c, nil
@@ -104,7 +104,7 @@ func (c *Call) add(s *Service, r rating) placement {
 	}
 	place := len(c.Args.Services)
 	c.Args.Services = append(c.Args.Services, tariff.ServiceUse{Group: s.Group, Part: s.Part, Service: services[r.unit].name, Used: r.used, Want: r.want, Others: r.others})
-	// The rules ignore Former. It keeps the arguments the same as those of release 1.4.0's gateway, which may have had a copy.
+	// Former keeps the arguments the same as those of release 1.4.0's gateway, which may have had a copy.
 	if s.Former != 0 {
 		if c.Args.Former == nil {
 			c.Args.Former = make([]uint32, len(c.entries))

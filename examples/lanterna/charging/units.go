@@ -47,6 +47,15 @@ func (u *Units) Add(n uint64, unit Unit) {
 	u.amounts[unit], u.named[unit] = int64(Sum(uint64(u.amounts[unit]), n)), true
 }
 
+// AddAll counts more of each unit that is named.
+func (u *Units) AddAll(more Units) {
+	for unit, named := range more.named {
+		if named {
+			u.Add(uint64(more.amounts[unit]), Unit(unit))
+		}
+	}
+}
+
 // Sum stops at the largest int64, so that an absurd report stays absurd and does not wrap round.
 func Sum(a, b uint64) uint64 {
 	return min(min(a, math.MaxInt64)+min(b, math.MaxInt64), math.MaxInt64)

@@ -349,7 +349,10 @@ func (n *network) step() {
 	}
 }
 
-var seeds = flag.Int("seeds", 4, "how many networks to try")
+var (
+	seeds     = flag.Int("seeds", 4, "how many networks to try")
+	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first")
+)
 
 func TestEachUseIsChargedOnceOrRefusedWhateverTheNetworkDoes(t *testing.T) {
 	skipIfShort(t)
@@ -359,7 +362,7 @@ func TestEachUseIsChargedOnceOrRefusedWhateverTheNetworkDoes(t *testing.T) {
 			t.Error("too many were refused")
 		}
 	})
-	for seed := range uint64(*seeds) {
+	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			n := &network{site: newSite(t, []string{"v1", "v6"}[(seed+seed/2+seed/4)%2], 1000*plenty), Rand: rand.New(rand.NewPCG(seed, 0)), numbers: seed&1 == 0, redates: seed&2 == 0, last: map[string]int{}}
 			for range 300 {

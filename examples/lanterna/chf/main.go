@@ -40,6 +40,7 @@ type options struct {
 	// Set it if the SMF is free5GC's, which finds a CHF by that member alone. It gains no speed. See journal/the-5g-gateway.md.
 	Free5GC bool `group:"Registration" name:"free5gc" help:"Register the gateway's whole URL as its apiPrefix, which is where free5GC's SMF looks for it."`
 
+	Reading nchf.Options `embed:""`
 	charging.Options
 }
 
@@ -101,7 +102,7 @@ func (o *options) serve(ctx context.Context, core *charging.Gateway, log *slog.L
 		return err
 	}
 	s := &server{
-		core: core, tls: inward, peers: o.Peer, log: log, complain: rate.Sometimes{Interval: time.Second},
+		core: core, reading: o.Reading, tls: inward, peers: o.Peer, log: log, complain: rate.Sometimes{Interval: time.Second},
 		memory: budget.New(256*nchf.MaxBody + int64(o.MaxPending)<<14),
 	}
 	prometheus.MustRegister(prometheus.NewGaugeFunc(

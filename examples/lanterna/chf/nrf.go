@@ -21,6 +21,8 @@ const (
 	usualBeat = 10 * time.Second
 	// nrfWithin is how long the NRF has to answer, and nrfPause how long the gateway waits after a failure.
 	nrfWithin, nrfPause = 3 * time.Second, time.Second
+	// Every so many heartbeats, the profile is sent whole. Some NRFs take heartbeats for one that they have forgotten.
+	wholeEvery = 8
 )
 
 // A registration keeps the gateway's profile at an NRF (3GPP TS 29.510), where the network's functions look for a CHF.
@@ -98,9 +100,12 @@ func (at endpoint) profile(id string) object {
 
 // keep registers, and sends heartbeats until ctx ends. Then it removes the profile. Charging never waits for any of that.
 func (r *registration) keep(ctx context.Context) {
-	for known, failing := false, false; ctx.Err() == nil; {
+	for known, failing, beats := false, false, 0; ctx.Err() == nil; beats++ {
 		began := time.Now()
-		status, err := r.renew(ctx, known)
+		if !known {
+			beats = 0
+		}
+		status, err := r.renew(ctx, beats%wholeEvery == 0)
 		pause := r.beat * 2 / 3
 		switch {
 		case err == nil:
@@ -128,15 +133,15 @@ func (r *registration) keep(ctx context.Context) {
 	}
 }
 
-// renew sends a heartbeat if the NRF knows the gateway, and otherwise the profile.
-func (r *registration) renew(ctx context.Context, known bool) (int, error) {
+// renew sends a heartbeat, or the whole profile.
+func (r *registration) renew(ctx context.Context, whole bool) (int, error) {
 	status := "REGISTERED"
 	checking, cancel := context.WithTimeout(ctx, r.beat/4)
 	defer cancel()
 	if r.serves(checking) != nil { // New sessions should go to another gateway.
 		status = "UNDISCOVERABLE"
 	}
-	if !known {
+	if whole {
 		r.profile["nfStatus"] = status
 		return r.send(ctx, http.MethodPut, "application/json", r.profile)
 	}

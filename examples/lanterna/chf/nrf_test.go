@@ -60,6 +60,10 @@ func TestTheGatewayStaysRegisteredUntilItStops(t *testing.T) {
 	expect("PUT", `"nfStatus":"UNDISCOVERABLE"`, 307, nothing)
 	expect("PUT", `"nfStatus":"UNDISCOVERABLE"`, 303, func() { cutOff.Store(false) })
 	expect("PUT", `"nfStatus":"REGISTERED"`, 201, nothing)
+	for range wholeEvery - 1 { // which an NRF may take although it has forgotten the gateway
+		expect("PATCH", `"REGISTERED"`, 204, nothing)
+	}
+	expect("PUT", `"nfStatus":"REGISTERED"`, 201, nothing)
 	expect("PATCH", `"REGISTERED"`, 204, stop)
 	expect("DELETE", "", 204, nothing)
 	<-stopped

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -12,7 +11,6 @@ import (
 	"mime"
 	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -24,12 +22,9 @@ import (
 	"example.com/rulebook/examples/lanterna/chf/nchf"
 	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/server/h2"
-	"example.com/rulebook/internal/socket"
 )
 
 const (
-	// greetWithin is the time for a handshake, and the first bytes of HTTP/2.
-	greetWithin = 10 * time.Second
 	// receiptHeader asks for the ledger's own account of a request, and has it in the answer.
 	receiptHeader = "lanterna-receipt"
 	problemType   = "application/problem+json"
@@ -43,12 +38,14 @@ var limits = h2.Limits{
 
 // A server speaks HTTP/2 to the network's functions, with no goroutine for a request.
 type server struct {
-	core   *charging.Gateway
-	tls    *tls.Config // or nil
-	peers  []peer      // who may connect, or none for all
-	memory *budget.Budget
-	log    *slog.Logger
+	core    *charging.Gateway
+	reading nchf.Options
+	tls     *tls.Config // or nil
+	peers   []peer      // who may connect, or none for all
+	memory  *budget.Budget
+	log     *slog.Logger
 
+	door      door
 	connected atomic.Int64
 	complain  rate.Sometimes
 }
@@ -58,6 +55,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })
+	s.door = newDoor()
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -67,6 +65,12 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
+		if from := conn.RemoteAddr().(*net.TCPAddr); !s.mayAdmit(from) {
+			s.warn("refused a connection", from, errNoPeer)
+			conn.Close()
+			continue
+		}
+		s.door.strangers.Enter(conn)
 		connections.Go(func() { s.serveConnection(ctx, conn) })
 	}
 }
@@ -84,6 +88,7 @@ type connection struct {
 
 func (s *server) serveConnection(ctx context.Context, raw net.Conn) {
 	defer raw.Close()
+	defer s.door.leave(raw)
 	from := raw.RemoteAddr().(*net.TCPAddr)
 	c := &connection{server: s, peer: charging.Peer{Name: from.IP.String(), Connected: time.Now()}}
 	ctx, c.leave = context.WithCancel(ctx)
@@ -96,6 +101,10 @@ func (s *server) serveConnection(ctx context.Context, raw net.Conn) {
 		}
 		return
 	}
+	if !s.door.admit(raw, c.peer.Name) {
+		s.warn("refused a connection", from, errors.New("files are short, and its address has the most connections"))
+		return
+	}
 	s.connected.Add(1)
 	defer s.connected.Add(-1)
 	account := s.memory.Open(c.peer.Name, func(held int64) {
@@ -106,44 +115,6 @@ func (s *server) serveConnection(ctx context.Context, raw net.Conn) {
 	service := h2.Service{Limits: limits, Take: c.take, Handler: http.HandlerFunc(tooSlow), Hold: account.Hold, Log: s.log}
 	service.Serve(context.Background(), conn, ctx.Done())
 }
-
-// greet returns a connection on which an admitted peer has begun to speak HTTP/2.
-func (s *server) greet(raw net.Conn, from *net.TCPAddr) (net.Conn, error) {
-	raw.SetDeadline(time.Now().Add(greetWithin))
-	defer raw.SetDeadline(time.Time{})
-	conn, state := net.Conn(socket.Wrap(raw)), tls.ConnectionState{}
-	if s.tls != nil {
-		secured := tls.Server(conn, s.tls)
-		if err := secured.Handshake(); err != nil {
-			return nil, err
-		}
-		conn, state = secured, secured.ConnectionState()
-	}
-	if len(s.peers) > 0 && !slices.ContainsFunc(s.peers, func(p peer) bool { return p.admits(from, &state) }) {
-		return nil, errors.New("no --peer has its address, or a name in its certificate")
-	}
-	start := make([]byte, 3)
-	if _, err := io.ReadFull(conn, start); err != nil {
-		return nil, err
-	}
-	if string(start) != "PRI" {
-		p := nchf.Problem{Status: http.StatusHTTPVersionNotSupported, Detail: "this service speaks only HTTP/2: with curl, pass --http2-prior-knowledge"}
-		text := p.Append(nil)
-		fmt.Fprintf(conn, "HTTP/1.1 505 HTTP Version Not Supported\r\nConnection: close\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s", problemType, len(text), text)
-		raw.SetDeadline(time.Now().Add(time.Second))
-		io.Copy(io.Discard, conn) // Closing with bytes unread could lose that answer.
-		return nil, errors.New("it does not speak HTTP/2")
-	}
-	return begun{conn, io.MultiReader(bytes.NewReader(start), conn)}, nil
-}
-
-// begun is a connection whose first bytes have been looked at.
-type begun struct {
-	net.Conn
-	all io.Reader
-}
-
-func (c begun) Read(p []byte) (int, error) { return c.all.Read(p) }
 
 // tooSlow answers the only requests that are not offered to take.
 func tooSlow(w http.ResponseWriter, _ *http.Request) {
@@ -165,7 +136,7 @@ type exchange struct {
 
 func (c *connection) take(r *h2.Request) bool {
 	x := &exchange{connection: c, http: r, arrived: time.Now()}
-	x.request, x.problem = nchf.Read(r.Path, r.Body)
+	x.request, x.problem = c.reading.Read(r.Path, r.Body)
 	if x.request.Kind != 0 {
 		x.problem = cmp.Or(checkHeaders(r), x.problem)
 	}
@@ -197,7 +168,7 @@ func (x *exchange) hear(a *charging.Answer) {
 	if x.answer, x.problem = a, x.request.ProblemOf(a); a.Result == charging.Stale {
 		x.leave()
 	}
-	x.http.Reply(x, 0)
+	x.http.Reply(x, x.request.Bytes())
 }
 
 // Respond implements h2.Responder.

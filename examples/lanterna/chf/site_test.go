@@ -55,8 +55,12 @@ func newSite(t *testing.T, rules string, money int64) *site {
 	t.Cleanup(s.cluster.Close)
 	s.call("open", tariff.Lookup{Account: ada})
 	s.call("topup", tariff.Payment{Account: ada, Amount: money})
-	s.gateways = []string{"http://" + s.start(new(server)), "http://" + s.start(new(server))}
+	s.restart(nchf.Options{AcceptUnnamed: true})
 	return s
+}
+
+func (s *site) restart(o nchf.Options) {
+	s.gateways = []string{"http://" + s.start(&server{reading: o}), "http://" + s.start(&server{reading: o})}
 }
 
 func onlyHTTP2() *http.Protocols {

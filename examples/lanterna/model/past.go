@@ -31,6 +31,7 @@ type trace struct {
 	Event
 	unpaid bool   // only of an event
 	digest uint32 // only of a session's request
+	voided bool   // likewise: step 4 made one of its entries void
 }
 
 // A span includes both ends.
@@ -75,8 +76,12 @@ func (m *memory) handOver(now int64) {
 
 // refusalOfCopy is step 1 of an event: the reason to decline it if one that is remembered matches, or "".
 func (m *memory) refusalOfCopy(args *CreditControlArgs) (reason string) {
+	named := int64(leastKept)
+	if isHashed(args) {
+		named = day
+	}
 	matches := func(e Event) bool {
-		return e.Session == args.Session && e.Number == args.Number && (e.Undated || args.Made < e.At+leastKept)
+		return e.Session == args.Session && e.Number == args.Number && (e.Undated || args.Made < e.At+named)
 	}
 	if slices.ContainsFunc(m.events, matches) {
 		return "too_late"

@@ -91,7 +91,8 @@ func (a *account) checkEventIsNew(r *CreditRequest) error {
 
 // mayRepeat reports whether an event may be a copy of one with the same name and this date. Much later, the network has used the name again.
 func (r *CreditRequest) mayRepeat(at uint32, undated bool) bool {
-	return undated || int64(r.Made) < int64(at)+leastKept
+	later := int64(r.Made) - int64(at)
+	return undated || later < leastKept || later < eventsLast && r.isHashed()
 }
 
 // noteLife keeps a longer life from being trusted for the events that ran with a shorter one.

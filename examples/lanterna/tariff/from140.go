@@ -113,7 +113,7 @@ func (old *layout1Of140) past(now int64) past {
 	p.Notes.Horizon = old.Dated
 	traces := traces(sdk.Slice[byte](len(old.Unordered) * traceSize))
 	for _, t := range old.Unordered {
-		traces = traces.with(trace{t.Session, t.Number, t.At, t.Undated})
+		traces = traces.with(trace{Name: t.Session, Detail: t.Number, At: t.At, Undated: t.Undated})
 	}
 	if len(old.Remainders) > 0 && old.Remainders[0].Heard == old.seal() {
 		p.readMemo(old.Remainders, traces)

@@ -37,7 +37,7 @@ type CreditRequest struct {
 	Services []ServiceUse
 	Made     uint32   // when the network made it, or 0 if it does not say
 	Kept     uint32   // for how many seconds its receipt answers a copy
-	Former   []uint32 // ignored. Gateways send it, so that a copy has the same arguments at each of them
+	Former   []uint32 // tells a copy from a request that differs only in what the rules do not see. See isHashed
 	IMSI     string   // of the SIM in use, if that is known beside the account
 }
 

@@ -1,6 +1,10 @@
 package tariff
 
-import "example.com/rulebook/sdk"
+import (
+	"math"
+
+	"example.com/rulebook/sdk"
+)
 
 // What a session's request reports: it is drawn from the grants, those that it ends are released, and then it is paid.
 
@@ -21,7 +25,8 @@ type drawing struct {
 }
 
 // draw takes what each entry has used from the grants that cover it, and ends the grants that the entries name.
-// It voids an entry that reports more than a session of that age can have used. A repeat keeps those verdicts, and is charged nothing.
+// It voids an entry that reports more than a session of that age can have used, or offline usage of a group that has a grant.
+// A repeat keeps those verdicts, and is charged nothing.
 func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, s *Session, p place) *bill {
 	repeat := p == repeatsTheLast
 	q := a.quotasOf(r)
@@ -38,16 +43,22 @@ func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, s *Se
 		own, whole := ofGroup&withPart, ofGroup&q.wholeGroup
 		service, used := d.service%services, d.used
 		if len(d.Others) > 0 && (own|whole)&q.inForce[service] == 0 {
-			service, used = q.recount(d, own|whole, q.meantBy(d.ServiceUse, ofGroup, withPart))
+			meant := q.meantBy(d.ServiceUse, ofGroup, withPart)
+			if d.Group != 0 || used > 0 { // It may be traffic of its own, which the units of another group do not measure.
+				meant &= ofGroup
+			}
+			service, used = q.recount(d, own|whole, meant)
 			service %= services
 		}
-		impossible := used > most[service]
+		void := used > most[service] || d.Part == OfflinePart && ofGroup != 0 && used > 0
 		if repeat {
-			impossible = s.refusedBefore(i, impossible)
+			void = s.Refused&bitOfEntry(i) != 0
 		}
-		if impossible {
+		if void {
 			refused |= bitOfEntry(i)
-			d.void, d.refusal, d.used = true, errBadUnits, 0
+			if d.void, d.refusal, d.used = true, errBadUnits, 0; d.Part == OfflinePart && used <= most[service] {
+				d.refusal = errCountedOnline
+			}
 			continue
 		}
 		grants[i].Recounted = service != d.service
@@ -84,8 +95,8 @@ func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, s *Se
 		w.excess[service] += excess
 		a.past.Spare += excess*size - lack
 	}
-	if !repeat && r.Number == s.Latest {
-		s.Refused = refused
+	if !repeat {
+		a.noteRefused(r, s, refused)
 	}
 	for left := ending | w.shared; left != 0; left &= left - 1 {
 		one := left.oldest()
@@ -96,6 +107,18 @@ func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, s *Se
 		}
 	}
 	return &w.bill
+}
+
+// noteRefused keeps a request's verdicts for its copies.
+func (a *account) noteRefused(r *CreditRequest, s *Session, refused uint32) {
+	if r.Number == s.Latest {
+		s.Refused = s.Refused&zoneBits | refused
+	}
+	v := allCharged
+	if refused != 0 {
+		v = someRefused
+	}
+	a.past.Requests.Traces.judgeLast(v)
 }
 
 // survey notes what the grants have left, and returns the most that an entry of each service may report, in the caller's units.
@@ -188,7 +211,8 @@ func (w *drawing) drawFrom(one set, used, size int64) (covered int64) {
 }
 
 // releaseOver removes a session's grants that are over. It moves the account's others in runs, to save fuel.
-func (a *account) releaseOver(s *Session, stray bool) {
+func (a *account) releaseOver(s *Session, stray, clocked bool) {
+	counts := !clocked && s.Missing != math.MaxUint64 // Otherwise a skipped number is no sign of a request on its way.
 	all, gone, unmoved := a.Reservations, 0, 0
 	for i := range all {
 		g := &all[i]
@@ -199,7 +223,7 @@ func (a *account) releaseOver(s *Session, stray bool) {
 			g.end(s.Latest)
 		}
 		usedUp := g.Bundled+g.Bought+g.Spare == 0
-		awaited := !g.Ended || stray || s.awaits(g.Number, g.EndedBy) // nothing tells which requests a forgotten session lacks
+		awaited := !g.Ended || stray || counts && s.awaits(g.Number, g.EndedBy) // nothing tells which requests a forgotten session lacks
 		if usedUp || !awaited {
 			a.past.Spare += g.Spare
 			copy(all[unmoved-gone:], all[unmoved:i])

@@ -8,7 +8,16 @@ type trace struct {
 	Detail  uint32 // what a copy has too
 	At      uint32 // its date, or if it had none, when it ran
 	Undated bool
+	Verdict verdict
 }
+
+// A verdict says what became of the entries of a session's request. It is 0 in an event's trace, and in one from release 1.5.0 or before.
+type verdict uint8
+
+const (
+	allCharged  verdict = 2
+	someRefused verdict = 4
+)
 
 // traces are stored as bytes: each one's fields in order, and little-endian. Every command on a busy account loads and stores
 // hundreds, and bytes are only copied, where the host would unpack and pack each number of a list.
@@ -25,7 +34,7 @@ func (l traces) name() uint64 { return binary.LittleEndian.Uint64(l) }
 func (l traces) date() uint32 { return binary.LittleEndian.Uint32(l[12:16]) }
 
 func (l traces) first() trace {
-	return trace{l.name(), binary.LittleEndian.Uint32(l[8:12]), l.date(), l[16] != 0}
+	return trace{l.name(), binary.LittleEndian.Uint32(l[8:12]), l.date(), l[16]&1 != 0, verdict(l[16] &^ 1)}
 }
 
 // from skips to the first trace whose name is this one, apart from some bits. Four at a step take half the fuel.
@@ -39,6 +48,9 @@ func (l traces) from(name, ignored uint64) traces {
 	}
 	return l
 }
+
+// judgeLast gives the last trace its verdict, which shares a byte with Undated.
+func (l traces) judgeLast(v verdict) { l[len(l)-1] |= byte(v) }
 
 func (l traces) with(t trace) traces {
 	l = binary.LittleEndian.AppendUint64(l, t.Name)

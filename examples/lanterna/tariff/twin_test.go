@@ -107,7 +107,7 @@ func (w *twin) anyCall() model.Args {
 		&model.LookupArgs{IMSI: imsi},
 		&model.CreditControlArgs{
 			Account: oneOf(w, name(), "imsi:"+imsi, "imsi:"+imsi), Kind: oneOf(w, "initial", "update", "termination", "event"), IMSI: oneOf(w, "", imsi),
-			Session: w.random.Uint64N(oneOf[uint64](w, 2, 50)), Number: w.random.Uint32N(9), Zone: "world", Services: use, Made: w.book.Now().Unix() - oneOf[int64](w, 0, 0, 0, 1, 4000), Kept: 300,
+			Session: w.random.Uint64N(oneOf[uint64](w, 2, 50)), Number: w.random.Uint32N(9), Former: []uint32{w.random.Uint32N(2)}, Zone: "world", Services: use, Made: w.book.Now().Unix() - oneOf[int64](w, 0, 0, 0, 1, 4000), Kept: 300,
 		},
 	)
 }

@@ -64,7 +64,7 @@ func (r *recorder) blur(number uint64) {
 				Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "", "europe", "world"), Made: r.second(), Kept: 300,
 			}
 			for range 1 + g.IntN(4) {
-				u := use([]uint32{0, 1, 1, 2}, 0, 1, 1<<33, 1<<32, 1<<32+1, 1<<32+2)
+				u := use([]uint32{0, 1, 1, 2}, 0, 1, 1<<33, 3<<32, 1<<32, 1<<32+1, 1<<32+2)
 				if i == 0 {
 					u = use([]uint32{0, 1, 1, 1, 2}, 0, 1<<32, 1<<32, 1<<32+1, 1<<32+1, 1<<32+2)
 					u.Used, u.Want = 0, 20*sizes[usual]
@@ -73,6 +73,9 @@ func (r *recorder) blur(number uint64) {
 					u.Service, u.Used, u.Want = oneOf(g.customers, "sms", "voice", "data"), g.Int64N(3), g.Int64N(2)
 				}
 				requests[i].Services = append(requests[i].Services, u)
+			}
+			if g.IntN(2) == 0 { // hints
+				requests[i].Services = append(requests[i].Services, model.ServiceUse{Service: usual, Part: g.Uint64N(18) << 32})
 			}
 			if i > 1 && g.IntN(4) == 0 {
 				requests[i-1], requests[i] = requests[i], requests[i-1]

@@ -161,19 +161,13 @@ func TestFree5GCsClient(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-C", "..", "-buildvcs=false", "-o", program).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	for name, steps := range map[string][2]int32{"with numbers": {1, 0}, "with numbered containers": {0, 1}, "with none, as its SMF": {0, 0}} {
+	for name, step := range map[string]int32{"with numbers": 1, "with none, as its SMF": 0} {
 		t.Run(name, func(t *testing.T) {
-			s, step, containerStep := newSMF(t, program, 5_000_000), steps[0], steps[1]
+			s := newSMF(t, program, 5_000_000)
 			ref := s.open()
 			for i := range int32(5) {
 				r := s.request(step*(i+1), report(40_000))
-				r.MultipleUnitUsage[0].UsedUnitContainer[0].LocalSequenceNumber = containerStep * (i + 1)
 				for _, r.RetransmissionIndicator = range []bool{false, true} {
-					if r.RetransmissionIndicator && step+containerStep == 0 { // It could be the copy of another report.
-						_, err := s.chf.UpdateChargingData(s.Context(), &ConvergedCharging.UpdateChargingDataRequest{ChargingDataRef: ref, ChfConvergedChargingChargingDataRequest: r})
-						s.refused(err, 400, "said_before")
-						continue
-					}
 					got := s.update(ref, r)
 					if got.ResultCode != models.ChfConvergedChargingResultCode_SUCCESS || got.GrantedUnit.TotalVolume != 50_000 || got.VolumeQuotaThreshold != 10_000 ||
 						got.ValidityTime != 150 || got.UPFID != report(0).UPFID || len(got.Triggers) != 3 {

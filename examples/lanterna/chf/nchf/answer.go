@@ -108,7 +108,7 @@ func (r *Request) ProblemOf(a *charging.Answer) *Problem {
 		}
 		return r.unrated(a) // A release's success has no body in which an entry could fail.
 	case charging.BadDate:
-		return incorrect("/invocationTimeStamp", "it is too far in the future: correct the clock")
+		return incorrect("/invocationTimeStamp", "it, or a triggerTimestamp, submissionTime or startTime, is too far in the future: correct the clock")
 	case charging.InDoubt, charging.Stale:
 		return &Problem{Status: http.StatusGatewayTimeout, Cause: "TIMED_OUT_REQUEST", Detail: "the request may have been charged, and it is safe to send it again unchanged: " + a.Reason}
 	}
@@ -132,8 +132,8 @@ func (r *Request) ProblemOf(a *charging.Answer) *Problem {
 func (r *Request) unrated(a *charging.Answer) *Problem {
 	var invalid []Param
 	for _, i := range a.Blamed {
-		if i < len(r.entries) && (r.Kind != charging.Termination || !r.Services[i].Used.IsZero()) {
-			invalid = append(invalid, Param{pointerTo(i), a.Grants[i].Reason})
+		if entry, found := r.entryOf(i); found && (r.Kind != charging.Termination || !r.Services[i].Used.IsZero()) {
+			invalid = append(invalid, Param{pointerTo(entry), a.Grants[i].Reason})
 		}
 	}
 	if invalid == nil {

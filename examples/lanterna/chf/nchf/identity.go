@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/rulebook/examples/lanterna/charging"
+	"example.com/rulebook/examples/lanterna/tariff"
 )
 
 // How a request is told from a copy of another. journal/the-5g-gateway.md has the alternatives.
@@ -29,11 +30,9 @@ import (
 //     A copy with a later time would then be charged again. So one that is marked as a copy never runs: it gets the first answer, or is refused.
 //  6. The rules know a request that they have forgotten by its date, so all copies must have the same. Requests of rules 1 and 3 are dated by
 //     another time that they mention. If there is none, a marked update runs without a date, and a marked event or create never runs.
-//  7. Two events or creates may say the very same, unless they have a charging identifier or a message's reference. So may two reports
-//     that have neither a number nor a numbered container. Success for a repeat could then be for usage that nobody paid, so every repeat is refused.
-
-// near keeps a new request's age under the three minutes from which the rules may doubt it.
-const near = 2 * time.Minute
+//  7. If their times are whole seconds, two events or creates may say the very same, unless they have a charging identifier or a message's
+//     reference. So may two reports that have neither a number nor a numbered container. Success for a repeat could then be for usage
+//     that nobody paid, so every repeat is refused. By default, so is the first such event.
 
 // A reference is a ChargingDataRef. It holds all that a gateway needs to continue a session that another has created.
 type reference struct {
@@ -60,69 +59,81 @@ func (s *reference) read(text string) bool {
 	return badSession == nil && badTime == nil && (known || s.service == "") && (s.country == "" || charging.IsCountryCode(s.country)) && isNumber(s.number) && isNumber(s.imsi)
 }
 
-func (r *Request) identify(b *body, text []byte, stamp time.Time) {
+func (r *Request) identify(b *body, text []byte) {
 	s := &r.session
 	charges, local := r.Kind == charging.Event, uint32(0) // the highest number of a container
 	for _, e := range r.entries {
 		charges, local = charges || e.Used.any, max(local, uint32(e.Used.last))
 	}
-	traced := false // The account must know its Mark too.
+	coarse := r.stamp.Nanosecond() == 0
 	switch {
 	case r.Kind == charging.Initial || r.Kind == charging.Event:
-		s.session, s.created, r.OnlyCopy = hashOf(text), stamp.UnixMilli(), charges && b.Resent
-		id := b.chargingID()
-		if r.Once = id == "" && orZero(b.SMS).Reference == ""; charges && id != "" {
+		s.session, s.created, r.OnlyCopy, r.Once = hashOf(text), r.stamp.UnixMilli(), charges && b.Resent, coarse && !b.isNamed()
+		if id := b.chargingID(); charges && id != "" {
 			r.Mark = uint32(s.session)
 			s.session = charging.SessionNumber(cmp.Or(b.Consumer.Name, b.Consumer.FQDN, b.Consumer.IPv4, b.Consumer.IPv6) + ";" + id)
-			r.OnlyCopy = !r.dateSteadily(b, stamp) && b.Resent
+			r.OnlyCopy = !r.dateSteadily(b) && b.Resent
 		}
 	case r.Kind == charging.Termination:
 		r.Number, r.Made, r.Mark = cmp.Or(b.Number, math.MaxUint32), 0, local-b.Number
 	case b.Number == 0:
-		age := stamp.UnixMilli() - s.created
-		if stamp.Nanosecond() == 0 { // With so coarse a clock, the containers' numbers tell the requests of one second apart.
+		age := r.stamp.UnixMilli() - s.created
+		if coarse { // The containers' numbers then tell the requests of one second apart.
 			age += 1 + int64(local%999)
 		}
 		r.Number, r.Mark, r.OnlyCopy = numberAfter(age), uint32(hashOf(text)), charges && b.Resent
-		r.Once, traced = charges && local == 0, charges
+		r.Once, r.traced = coarse && charges && local == 0, charges
+		if len(r.entries) > 0 {
+			r.hints |= tariff.Clocked
+		}
 	default:
 		r.Mark = local - b.Number // Under a number that is used again, other containers are no copy.
-		r.Redated = !r.dateSteadily(b, stamp) && b.Resent
+		r.Unsteady = !r.dateSteadily(b)
+		r.Redated = r.Unsteady && b.Resent
 	}
 	if r.Once {
-		r.Mark, traced = 1+rand.Uint32N(math.MaxUint32), r.Kind != charging.Event && len(r.Services) > 0
+		r.Mark, r.traced = 1+rand.Uint32N(math.MaxUint32), r.Kind != charging.Event && len(r.Services) > 0
 	}
-	if traced { // The account remembers a request by its entries. This idle one tells it from another of the same number, once the receipt has gone.
-		r.Services = append(r.Services, charging.Service{Group: r.Services[0].Group, Part: 2<<32 + uint64(r.Mark)})
+	if r.traced || r.hints != 0 {
+		r.Services = append(r.Services, r.hintsOf(r.hints))
 	}
 	r.Session, r.Name = s.session, strconv.FormatUint(s.session, 16)+"-"+s.number+"-"+s.imsi
 }
 
-// dateSteadily dates a request by the latest other time that it mentions, which its copies repeat. It reports false unless that is near the request's own.
-// If it is near a copy's, it was near the first one's too, which lies between them.
-func (r *Request) dateSteadily(b *body, stamp time.Time) bool {
-	var latest time.Time
-	note := func(text string) {
-		if text == "" {
-			return
-		}
-		if at, err := timeOf(text); err == nil && at.After(latest) {
-			latest = at
-		}
+// hintsOf returns the idle entry that ends a request. The account remembers a request by its entries,
+// so a Mark in this one tells it from another of the same number, once the receipt has gone.
+func (r *Request) hintsOf(hints tariff.Hint) charging.Service {
+	idle := charging.Service{Part: uint64(hints) << 32}
+	if len(r.entries) > 0 {
+		idle.Group = r.Services[0].Group
 	}
+	if r.traced {
+		idle.Part |= uint64(tariff.Clocked)<<32 | uint64(r.Mark)
+	}
+	return idle
+}
+
+// dateSteadily dates a request by the latest other time that it mentions, and reports whether there is one.
+// However wrong that time is, it is the only date that every copy is sure to repeat.
+func (r *Request) dateSteadily(b *body) bool {
+	var latest time.Time
 	for _, e := range r.entries {
-		note(e.Used.closed)
+		if e.Used.closed.After(latest) {
+			latest = e.Used.closed
+		}
 	}
 	if r.Kind != charging.Update {
-		note(orZero(b.SMS).Submitted)
-		note(orZero(b.PDU).Session.Began)
+		latest = later(later(latest, orZero(b.SMS).Submitted), orZero(b.PDU).Session.Began)
 	}
-	if latest.Unix() < 1 || stamp.Sub(latest).Abs() > near {
+	if latest.Unix() < 1 {
 		return false
 	}
-	r.Made = uint32(latest.Unix())
+	r.Made = uint32(min(latest.Unix(), math.MaxUint32))
 	return true
 }
+
+// isNamed reports whether the sender of a create or an event has given it a name of its own.
+func (b *body) isNamed() bool { return b.chargingID() != "" || orZero(b.SMS).Reference != "" }
 
 func (b *body) chargingID() string {
 	number := b.ChargingID

@@ -2,6 +2,7 @@ package nchf
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 
 // serve takes a request as far as its answer, with rules that grant all that is wanted.
 func serve(path string, text, out []byte) (*Request, []byte) {
-	r, problem := Read(path, text)
+	r, problem := new(Options).Read(path, text)
 	if problem != nil {
 		return nil, problem.Append(out)
 	}
@@ -56,10 +57,22 @@ func FuzzRequest(f *testing.F) {
 		if r == nil || r.Kind != charging.Initial {
 			return
 		}
-		if next, problem := Read(r.Location()+"/release", text); problem != nil || next.Name != r.Name || next.session != r.session {
+		if next, problem := new(Options).Read(r.Location()+"/release", text); problem != nil || next.Name != r.Name || next.session != r.session {
 			t.Fatalf("%s led to %+v, %+v", r.Location(), next, problem)
 		}
 	})
+}
+
+func TestARequestIsKeptOnlyAsFarAsItsMemoryIsCounted(t *testing.T) {
+	withEntries := func(entry string) []byte {
+		return []byte(strings.Replace(report, `"multipleUnitUsage":[`, `"multipleUnitUsage":[`+strings.Repeat(entry+",", 800), 1))
+	}
+	if r, problem := new(Options).Read(update, withEntries("{}")); problem == nil || len(r.entries)+len(r.Services) > 0 || r.Kind != charging.Update {
+		t.Errorf("a malformed request got %v, and kept %d entries", problem, len(r.entries))
+	}
+	if r, problem := new(Options).Read(update, withEntries(`{"ratingGroup":1}`)); problem != nil || !r.Long {
+		t.Errorf("a short request of many entries got %v, or does not count as long", problem)
+	}
 }
 
 func BenchmarkTranslation(b *testing.B) {

@@ -4,18 +4,15 @@ package nchf
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"math"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"example.com/rulebook/examples/lanterna/charging"
+	"example.com/rulebook/examples/lanterna/tariff"
 )
 
 const (
@@ -23,11 +20,18 @@ const (
 	Path = "/nchf-convergedcharging/v3/chargingdata"
 	// MaxBody is the most bytes that a request may have. Beyond longBody, it is long.
 	MaxBody, longBody = 1 << 20, 16 << 10
-	// mostEntries is far more than a session can have quotas.
-	mostEntries = 1000
-	// mostUPF is the longest uPFID, which should be a UUID of 36 characters.
-	mostUPF = 255
+	// entryBytes is about the memory that an entry takes until it is answered, however short its text.
+	entryBytes = 512
 )
+
+// Options say how requests are read.
+type Options struct {
+	// OnlineGroup is empty by default, since a group may have services that are counted only offline. It gains no speed. See journal/what-5g-containers-mean.md.
+	OnlineGroup []uint32 `group:"5G" placeholder:"N" help:"Leave out the offline containers of this rating group, because all of its traffic is counted online too; repeat it for each."`
+	// AcceptUnnamed is off because a repeat of such an event must be refused, though it may be a copy of one that was paid for.
+	// Set it for a function that cannot name its events. It gains no speed. See journal/what-5g-containers-mean.md.
+	AcceptUnnamed bool `group:"5G" help:"Serve events that have no identifier and a time in whole seconds. Every repeat of one is refused."`
+}
 
 // A body is the part of a ChargingDataRequest that matters here.
 // Names match in either case, since 3GPP's own definitions have had both UsedUnitContainer and usedUnitContainer.
@@ -89,89 +93,6 @@ type plmn struct {
 	MCC string `json:"mcc"`
 }
 
-// An entry is a MultipleUnitUsage.
-type entry struct {
-	Group     *uint32    `json:"ratingGroup"`
-	Requested *counters  `json:"requestedUnit"`
-	Used      containers `json:"usedUnitContainer"`
-	UPF       string     `json:"uPFID"`
-}
-
-// entries and containers are read one by one, so that a body of empty objects cannot grow to many times its size.
-type (
-	entries    []entry
-	containers struct {
-		charging.Units // their sum
-		any            bool
-		last           int64  // the localSequenceNumber of the last
-		closed         string // its triggerTimestamp
-	}
-)
-
-var errTooManyEntries = fmt.Errorf("a request may have at most %d entries", mostEntries)
-
-// UnmarshalJSONFrom is called by package json.
-func (l *entries) UnmarshalJSONFrom(in *jsontext.Decoder) error {
-	return eachOf(in, func(e *entry) error {
-		if *l = append(*l, *e); len(*l) > mostEntries {
-			return errTooManyEntries
-		}
-		return nil
-	})
-}
-
-// UnmarshalJSONFrom is called by package json.
-func (l *containers) UnmarshalJSONFrom(in *jsontext.Decoder) error {
-	return eachOf(in, func(c *counters) error {
-		l.any, l.last, l.closed = true, c.Number, c.Closed
-		c.addTo(&l.Units)
-		return nil
-	})
-}
-
-// eachOf reads an array, or null.
-func eachOf[T any](in *jsontext.Decoder, take func(*T) error) error {
-	start, err := in.ReadToken()
-	if err != nil || start.Kind() == 'n' {
-		return err
-	} else if start.Kind() != '[' {
-		return errors.New("it must be an array")
-	}
-	for in.PeekKind() != ']' {
-		var element T
-		if err := json.UnmarshalDecode(in, &element); err != nil {
-			return err
-		} else if err := take(&element); err != nil {
-			return err
-		}
-	}
-	_, err = in.ReadToken()
-	return err
-}
-
-// counters are those of a RequestedUnit or a UsedUnitContainer.
-type counters struct {
-	Seconds *uint32 `json:"time"`
-	Total   *uint64 `json:"totalVolume"`
-	Up      *uint64 `json:"uplinkVolume"`
-	Down    *uint64 `json:"downlinkVolume"`
-	Events  *uint64 `json:"serviceSpecificUnits"`
-	Number  int64   `json:"localSequenceNumber"`
-	Closed  string  `json:"triggerTimestamp"`
-}
-
-func (c *counters) addTo(u *charging.Units) {
-	if c.Seconds != nil {
-		u.Add(uint64(*c.Seconds), charging.Seconds)
-	}
-	if c.Events != nil {
-		u.Add(*c.Events, charging.Events)
-	}
-	if cmp.Or(c.Total, c.Up, c.Down) != nil {
-		u.Add(max(orZero(c.Total), charging.Sum(orZero(c.Up), orZero(c.Down))), charging.Octets)
-	}
-}
-
 func orZero[T any](p *T) (value T) {
 	if p != nil {
 		value = *p
@@ -184,25 +105,39 @@ type Request struct {
 	charging.Request
 	sequence uint32  // its own number, which the answer repeats
 	entries  entries // Services begins with one for each
+	askers   []int   // the entries that ask, and whose offline usage follows those in Services
 	session  reference
+	stamp    time.Time
+	hints    tariff.Hint
+	traced   bool // the account must know its Mark too
 }
 
-// Read reads the body of a POST. If it returns a problem, only the request's Kind means anything.
-func Read(path string, text []byte) (*Request, *Problem) {
+// Bytes is about how much memory the request's entries and their answers hold.
+func (r *Request) Bytes() int { return len(r.Services) * entryBytes }
+
+// Read reads the body of a POST. With a problem, it returns a request that has only its Kind.
+func (o *Options) Read(path string, text []byte) (*Request, *Problem) {
 	r := new(Request)
+	if problem := r.parse(path, text, o); problem != nil {
+		return &Request{Request: charging.Request{Kind: r.Kind}}, problem
+	}
+	r.Long, r.Earlier = max(len(text), r.Bytes()) > longBody, r.asIn150
+	return r, nil
+}
+
+func (r *Request) parse(path string, text []byte, o *Options) *Problem {
 	path, _, _ = strings.Cut(path, "?")
 	if problem := r.readPath(path); problem != nil {
-		return r, problem
+		return problem
 	}
 	if len(text) > MaxBody {
-		return r, &Problem{Status: http.StatusRequestEntityTooLarge, Detail: "the body is over 1 MiB: report fewer containers at once"}
+		return &Problem{Status: http.StatusRequestEntityTooLarge, Detail: "the body is over 1 MiB: report fewer containers at once"}
 	}
 	var b body
 	if err := json.Unmarshal(text, &b, json.MatchCaseInsensitiveNames(true)); err != nil {
-		return r, malformed(err)
+		return malformed(err)
 	}
-	r.Long = len(text) > longBody
-	return r, r.read(&b, text)
+	return r.read(&b, text, o)
 }
 
 func (r *Request) readPath(path string) *Problem {
@@ -226,7 +161,7 @@ func (r *Request) readPath(path string) *Problem {
 	return nil
 }
 
-func (r *Request) read(b *body, text []byte) *Problem {
+func (r *Request) read(b *body, text []byte, o *Options) *Problem {
 	stamp, err := timeOf(b.Stamp)
 	switch {
 	case b.Consumer == nil:
@@ -240,17 +175,35 @@ func (r *Request) read(b *body, text []byte) *Problem {
 	case b.Event:
 		r.Kind = charging.Event
 	}
-	r.sequence, r.Number, r.Made = b.Number, b.Number, uint32(stamp.Unix())
-	if problem := cmp.Or(r.readParties(b), r.readEntries(b)); problem != nil {
+	if b.Event && !o.AcceptUnnamed && !b.isNamed() && !strings.Contains(b.Stamp, ".") {
+		p := missing("/chargingId")
+		p.Detail = "the event could not be told from another: give it a chargingId, a messageReference or a time with a fraction of a second, " +
+			"or start the gateway with --accept-unnamed"
+		return p
+	}
+	r.sequence, r.Number, r.stamp, r.Made = b.Number, b.Number, stamp, uint32(stamp.Unix())
+	if problem := cmp.Or(r.readParties(b), r.readEntries(b, o)); problem != nil {
 		return problem
 	}
-	r.identify(b, text, stamp)
+	r.identify(b, text)
 	return nil
 }
 
 func timeOf(text string) (time.Time, error) { return time.Parse(time.RFC3339, strings.ToUpper(text)) }
 
-// readParties finds who is charged, for which service, and in which country. A session's reference has what a later request leaves out.
+// later returns the later of a time and one that a request may mention.
+func later(than time.Time, text string) time.Time {
+	if text == "" {
+		return than
+	}
+	if at, err := timeOf(text); err == nil && at.After(than) {
+		return at
+	}
+	return than
+}
+
+// readParties finds who is charged, for which service, and in which country. A session's reference has what a later request leaves out,
+// and the rules know whether it has moved since.
 func (r *Request) readParties(b *body) *Problem {
 	said := reference{imsi: digitsAfter("imsi-", b.SubscriberIdentifier), number: digitsAfter("msisdn-", b.SubscriberIdentifier), service: b.service()}
 	for _, d := range [...]*details{b.PDU, b.SMS, b.IMS} {
@@ -276,6 +229,11 @@ func (r *Request) readParties(b *body) *Problem {
 		return &Problem{Status: http.StatusNotFound, Cause: userUnknown, Detail: "name the subscriber as imsi-DIGITS or msisdn-DIGITS"}
 	case begins:
 		*s = said
+	case s.country == "": // Whatever a request of it leaves out is at home.
+	case said.country == "":
+		r.hints = tariff.SameZone
+	case said.country != s.country:
+		r.hints = tariff.MovedZone
 	}
 	r.Subscriber, r.IMSI, r.Usual, r.Network = s.number, s.imsi, s.service, cmp.Or(said.country, s.country)
 	return nil
@@ -318,41 +276,3 @@ func (b *body) service() string {
 	}
 	return ""
 }
-
-func (r *Request) readEntries(b *body) *Problem {
-	if r.entries = b.Entries; r.Kind == charging.Event && len(r.entries) == 0 {
-		r.entries = entries{{Group: new(uint32)}} // which for SMS means one message
-	}
-	r.Services = make([]charging.Service, len(r.entries))
-	var split []uint32
-	for i, e := range r.entries {
-		if e.Group == nil {
-			return missing(pointerTo(i) + "/ratingGroup")
-		} else if len(e.UPF) > mostUPF {
-			return incorrect(pointerTo(i)+"/uPFID", "it must be a UUID")
-		}
-		s := &r.Services[i]
-		s.Group, s.Used, s.Asks = *e.Group, e.Used.Units, e.Requested != nil && r.Kind != charging.Termination
-		if s.Asks {
-			if orZero(e.Requested.Total) > 0 { // The directions are then limits within it.
-				e.Requested.Up, e.Requested.Down = nil, nil
-			}
-			e.Requested.addTo(&s.Requested)
-		}
-		if e.UPF == "" {
-			continue
-		}
-		// Each UPF has a quota of its own, as a service of the group would.
-		s.Part = 1<<32 + charging.SessionNumber(e.UPF)>>32
-		if s.Asks && r.Kind == charging.Update && !slices.Contains(split, s.Group) {
-			split = append(split, s.Group)
-		}
-	}
-	// Those replace any grant that the whole group got before the SMF had chosen a UPF. An empty report ends it.
-	for _, group := range split {
-		r.Services = append(r.Services, charging.Service{Group: group})
-	}
-	return nil
-}
-
-func pointerTo(entry int) string { return fmt.Sprint("/multipleUnitUsage/", entry) }

@@ -112,9 +112,12 @@ func RatingGroup(group uint32) Label {
 // Group returns the rating group, or 0. So the services that have none share one.
 func (l Label) Group() uint32 { return uint32(l.names.Number(ratingGroup)) }
 
+// HasGroup reports whether the label names a rating group, which may be 0.
+func (l Label) HasGroup() bool { return l.names.Has(ratingGroup) }
+
 // FormerGroup returns the first Service-Identifier of a label with no rating group, and otherwise 0.
 func (l Label) FormerGroup() uint32 {
-	if l.names.Has(ratingGroup) {
+	if l.HasGroup() {
 		return 0
 	}
 	return uint32(l.names.Number(serviceID))

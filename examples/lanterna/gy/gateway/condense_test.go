@@ -38,7 +38,7 @@ func TestARequestThatRunsOutOfFuelIsStillChargedOnce(t *testing.T) {
 	m := r.Message(smsc)
 	for i := range uint32(tariff.MaxServices) {
 		counters := group(avp.UsedServiceUnit, u32(avp.CCTime, 1), u64(avp.CCServiceSpecificUnits, 1), u64(avp.CCTotalOctets, 1000))
-		wire, _ := entry(u32(avp.RatingGroup, i%64), counters, wants(1)).Serialize()
+		wire, _ := entry(u32(avp.RatingGroup, i%32), counters, wants(1)).Serialize()
 		m.Add(wire)
 	}
 	before := call("account", tariff.Lookup{Account: "1"}).DataUsed

@@ -1,0 +1,30 @@
+package nchf
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/charging"
+	"example.com/rulebook/examples/lanterna/tariff"
+)
+
+// asIn150 returns the request as a gateway of release 1.5.0 read it. While gateways are replaced, its first copy may have run there.
+func (r *Request) asIn150() *charging.Request {
+	old := r.Request
+	old.Services = slices.Clone(r.Services[:len(r.entries)])
+	for i, e := range r.entries {
+		s := &old.Services[i]
+		s.Part, s.Used = e.part(), e.Used.online
+		for _, c := range e.Used.offline {
+			s.Used.AddAll(c.units)
+		}
+	}
+	if old.Services = r.endWholeGroups(old.Services, math.MaxInt); r.traced {
+		old.Services = append(old.Services, r.hintsOf(tariff.Clocked))
+	}
+	if r.Made > 0 && r.stamp.Sub(time.Unix(int64(r.Made), 0)).Abs() > 2*time.Minute {
+		old.Made = uint32(r.stamp.Unix())
+	}
+	return &old
+}
