@@ -30,8 +30,11 @@ The rules must know that a number is from a clock, that a zone was left out, and
 
 For the same reason the records keep their layout. The zone takes two bits of a session's `refused`, and a request's verdict two of its trace.
 
-Some requests are still spelt otherwise than in 1.5.0: those with offline or only deferred containers, a steady time over two minutes away, or a country that is left out or has changed. A new gateway that finds such a request's id taken tries the old spelling, in one call.
+Some requests are still spelt otherwise than in 1.5.0: those with offline or only deferred containers, a steady time over two minutes away, or a country that is left out or has changed, and unnumbered updates that only ask. A new gateway that finds such a request's id taken tries the old spelling, in one call.
 An old gateway cannot do the reverse, so it answers 400 and charges nothing. `mixed-gateways.txtar` has both.
+An idle report in rating group 0 has lost its other counters, in both protocols, and its copy is refused in either direction.
+
+**Fuel.** `charge`, `topup` and `usage` take what they took. A plain update takes 28,969 where it took 28,237, and the costliest request with every burden 984,770 where it took 978,167.
 
 ## Events with no name
 
