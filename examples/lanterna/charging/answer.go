@@ -117,7 +117,7 @@ func (c *Call) addGrants(answer *Answer, reply *tariff.Credit) {
 		if given.Recounted && e.refusal == otherUnit && !hasMoney(s) && (!s.Asks || r.Kind == Termination) {
 			e.refusal = ""
 		}
-		if e.refusal == tooManyServices && given.Refusal != "" || given.Refusal == badUnits || given.Refusal == countedOnline { // which means that its usage was not charged either
+		if given.Refusal == badUnits || given.Refusal == countedOnline { // Its usage was not charged, which no other reason may hide.
 			e.refusal = ""
 		}
 		refusal := cmp.Or(e.refusal, given.Refusal, declined)

@@ -22,7 +22,8 @@ func TestOfflineUsageIsChargedUnlessItMayBeCountedOnlineToo(t *testing.T) {
 	s := newSite(t, "v1", plenty)
 	update, asks := s.open()+"/update", object{"requestedUnit": object{}}
 	offline := countedBy("OFFLINE", 7, 1000)
-	s.post(update, s.request(1, with(reportOf(1, countedBy("ONLINE", 7, 1000), countedBy("OFFLINE", 8, 2000)), asks), reportOf(1, offline)), "200 SUCCESS 1000000 SUCCESS")
+	mixed := reportOf(1, countedBy("ONLINE", 7, 1000), countedBy("OFFLINE", 8, 2000))
+	s.post(update, s.request(1, with(mixed, asks), reportOf(1, offline)), "200 SUCCESS 1000000 SUCCESS")
 	s.paid(3, 0)
 	s.post(update, s.request(2, reportOf(2, offline)), "200 SUCCESS")
 	s.paid(4, 0)
@@ -118,7 +119,8 @@ func TestAnEventThatNothingTellsFromAnotherIsRefusedByDefault(t *testing.T) {
 		t.Errorf("it was told %s", got.Detail)
 	}
 	s.paid(0, 0)
-	for _, event := range []object{s.text(object{"chargingId": 9}), s.referenced("1"), s.text(object{"invocationTimeStamp": s.Now().Add(time.Millisecond)})} {
+	timed := s.text(object{"invocationTimeStamp": s.Now().Add(time.Millisecond)})
+	for _, event := range []object{s.text(object{"chargingId": 9}), s.referenced("1"), timed} {
 		s.post(nchf.Path, event, "201 SUCCESS 1")
 		s.post(nchf.Path, event, "201 SUCCESS 1")
 	}

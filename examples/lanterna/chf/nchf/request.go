@@ -26,7 +26,8 @@ const (
 
 // Options say how requests are read.
 type Options struct {
-	// OnlineGroup is empty by default, since a group may have services that are counted only offline. It gains no speed. See journal/what-5g-containers-mean.md.
+	// OnlineGroup is empty by default, since a group may have services that are counted only offline.
+	// Set it for an SMF that reports a flow's two counts apart. It gains no speed. See journal/what-5g-containers-mean.md.
 	OnlineGroup []uint32 `group:"5G" placeholder:"N" help:"Leave out the offline containers of this rating group, because all of its traffic is counted online too; repeat it for each."`
 	// AcceptUnnamed is off because a repeat of such an event must be refused, though it may be a copy of one that was paid for.
 	// Set it for a function that cannot name its events. It gains no speed. See journal/what-5g-containers-mean.md.
