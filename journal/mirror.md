@@ -113,6 +113,8 @@ An upgrade that converts nothing may still redefine a total, and only counting e
 | Count each entry when it is next touched, and sweep the rest | Exact at every instant, but it needs a set of all the keys that were touched, which a rewrite makes as large as the state. Not built |
 | Count a snapshot in the background, and have the history wait only once a difference is found | Chosen. The first 16,384 entries are counted at once, so any common difference is booked with its upgrade. A rare one is booked late, and the position says that it may be |
 
+The history [waits again](bugs/the-mirror-booked-a-rare-recount-late.md) since release 1.6.0, so that the totals are always whole.
+
 Eight million small entries and 20 calls a second, on 8 cores that also ran the voter, the archiver and PostgreSQL. Each figure is one upgrade:
 
 | | The history's longest lag | The check took about |

@@ -14,9 +14,9 @@ const followEvery, surveyEvery = 50 * time.Millisecond, 2 * time.Second
 
 // Follow runs the log as it grows, until there is an error. The machine keeps images for emit. Between segments, and often while
 // it waits for one, it calls pause, which may ask anything of the state, and is told whether that has reached the end of the log.
-// Results must wait in a Held until they are attested.
-func (s *State) Follow(ctx context.Context, emit node.Emit, pause func(atEnd bool) error) error {
-	return s.followWith(ctx, (*machine.Machine).KeepImages, emit, pause)
+// Within a segment it calls afterTurn, as node.Replay does. Results must wait in a Held until they are attested.
+func (s *State) Follow(ctx context.Context, emit node.Emit, afterTurn func() error, pause func(atEnd bool) error) error {
+	return s.followWith(ctx, func(m *machine.Machine) { m.KeepImages(); s.AfterTurn = afterTurn }, emit, pause)
 }
 
 // FollowBlocks is Follow for a watcher of whole blocks.

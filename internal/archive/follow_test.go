@@ -26,7 +26,7 @@ func TestAFollowerGetsEachWriteOnceItIsAttested(t *testing.T) {
 		if images, _ := state.Machine().Images(nil); len(images) == 1 && images[0].Wrote {
 			held.Add(r.Index, r.Index)
 		}
-	}, func(atEnd bool) error {
+	}, nil, func(atEnd bool) error {
 		held.Release(state.Attested(), func(index uint64) error { got = append(got, index); return nil })
 		if len(got) == 3 {
 			return enough
@@ -43,7 +43,7 @@ func TestAFollowerGetsEachWriteOnceItIsAttested(t *testing.T) {
 	l.addAndAwait(t)
 	stop()
 	must(t, os.Remove(filepath.Join(l.dir, segmentName(state.Segment()))))
-	if err := state.Follow(t.Context(), nil, func(bool) error { return nil }); !isMissing(err) {
+	if err := state.Follow(t.Context(), nil, nil, func(bool) error { return nil }); !isMissing(err) {
 		t.Errorf("without the next segment, got %v", err)
 	}
 }

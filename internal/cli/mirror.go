@@ -64,7 +64,7 @@ const mostMirrorConnections = 32
 
 func (c *mirrorCommand) Run(ctx context.Context, out *output) error {
 	switch {
-	case strings.HasPrefix(c.Archive, "postgres:") || strings.HasPrefix(c.Archive, "postgresql:"):
+	case !strings.HasPrefix(c.Archive, "s3://") && databaseSecrets.MatchString(c.Archive):
 		return errors.New("--archive names a database: give that as --to")
 	case c.Connections < 1 || c.Connections > mostMirrorConnections:
 		return fmt.Errorf("--connections must be from 1 to %d", mostMirrorConnections)
@@ -213,5 +213,5 @@ func (c *totalsCommand) Run(ctx context.Context, out *output) error {
 	})
 }
 
-// databaseURL matches what no error may repeat, since it may hold a password.
-var databaseURL = regexp.MustCompile(`postgres(ql)?://\S*`)
+// databaseSecrets matches what no error may repeat, since it may hold a password. That may have any character, so all the rest goes too.
+var databaseSecrets = regexp.MustCompile(`(?is)postgres\w*:.*|\w+://.*@.*|password\s*=.*`)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,18 +14,21 @@ import (
 
 // A booker writes the movements, their sums and the position in one transaction. One connection is too slow for the history as well,
 // so several lanes commit that just before. Whatever they have left beyond the position is deleted at the next start.
+//
+// The transaction begins only once they have. If it waited for them with its locks held, PostgreSQL could not see a deadlock with a reader.
 type booker struct {
 	*service
 	session  *pgx.Conn
 	lanes    []*pgx.Conn
 	idle     chan<- struct{} // it sends there while no batch waits
 	at       position
-	versions int    // that it has given views
-	lostTo   uint64 // the highest index in history_lost
+	versions int            // that it has given views
+	covered  [2][]partition // those of each series, when it last looked
+	lostTo   uint64         // the highest index in history_lost
 }
 
-// A lane takes at least so many chunks' rows, or all.
-const leastChunks = 2
+// A lane takes at least so many blocks, or all.
+const leastBlocks = 2
 
 const (
 	eventColumns    = `time, index, part, version, key, cause`
@@ -36,16 +40,6 @@ var errOvertaken = errors.New("someone else has moved the mirror's position")
 
 // run writes whatever batches wait in one transaction, and then passes their filings on.
 func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- *filing) error {
-	if _, err := b.session.Exec(ctx, `SET work_mem = '64MB'; SET temp_buffers = '64MB'`); err != nil {
-		return err
-	}
-	// Stale statistics must not have it read the whole history.
-	if _, err := b.session.Exec(ctx, fmt.Sprintf(`SET enable_seqscan = off; DELETE FROM history WHERE index > %d; RESET enable_seqscan`, b.at.index)); err != nil {
-		return err
-	}
-	if err := b.findLost(ctx, b.session); err != nil {
-		return err
-	}
 	for first := b.next(batches); first != nil; first = b.next(batches) {
 		group := []*batch{first}
 		for len(batches) > 0 && len(group) < waitingBatches && group[len(group)-1].census == nil {
@@ -56,6 +50,7 @@ func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- 
 				return err
 			}
 		}
+		b.worked = true
 		for _, done := range group {
 			if b.Metrics.noteBooked(b.at, done.current); done.filing != nil {
 				filings <- done.filing // The slots leave room for it.
@@ -63,6 +58,29 @@ func (b *booker) run(ctx context.Context, batches <-chan *batch, filings chan<- 
 		}
 	}
 	return nil
+}
+
+// prepare deletes the history beyond the position. It takes one partition at a time, since release 1.5.0 may have left thousands.
+func (b *booker) prepare(ctx context.Context) error {
+	for i, s := range b.series() {
+		var err error
+		if b.covered[i], err = s.list(ctx, b.session); err == nil {
+			err = identify(ctx, b.session, b.covered[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, p := range b.covered[0] { // Stale statistics must not have it read the whole history.
+		sql := fmt.Sprintf(`SET LOCAL enable_seqscan = off; DELETE FROM %s WHERE index > %d`, p.Name, b.at.index)
+		if _, err := b.session.Exec(ctx, sql); err != nil {
+			return err
+		}
+	}
+	if _, err := b.session.Exec(ctx, `SET work_mem = '64MB'; SET temp_buffers = '64MB'`); err != nil {
+		return err
+	}
+	return b.findLost(ctx, b.session)
 }
 
 // next returns nil after the last batch.
@@ -80,10 +98,27 @@ func (b *booker) next(batches <-chan *batch) *batch {
 func (b *booker) commit(ctx context.Context, group []*batch) error {
 	last := group[len(group)-1]
 	all, err := gather(group)
-	if err == nil {
-		err = makePartitions(ctx, b.session, all.hours)
-	}
 	if err != nil {
+		return err
+	}
+	times := slices.Collect(maps.Keys(all.hours))
+	if b.anyTooOld(times) { // Their partitions are due to go, but not before the rows are in.
+		b.dropping.Lock()
+		defer b.dropping.Unlock()
+		b.covered = [2][]partition{}
+	}
+	for i, s := range b.series() {
+		if b.covered[i], err = s.cover(ctx, b.session, b.covered[i], times, last.to.time); err != nil {
+			return err
+		}
+	}
+	if len(last.catalog.Versions) != b.versions || last.census != nil {
+		if err := syncVersions(ctx, b.session, last.catalog, b.at.former); err != nil {
+			return err
+		}
+		b.versions = len(last.catalog.Versions)
+	}
+	if err := b.writeHistory(ctx, all.history); err != nil {
 		return err
 	}
 	var found *Break
@@ -91,7 +126,7 @@ func (b *booker) commit(ctx context.Context, group []*batch) error {
 		if err := b.move(ctx, tx, last); err != nil {
 			return err
 		}
-		if err := b.writeRows(ctx, tx, all); err != nil {
+		if err := all.book(ctx, tx); err != nil {
 			return err
 		}
 		if b.at.index < b.lostTo {
@@ -100,12 +135,7 @@ func (b *booker) commit(ctx context.Context, group []*batch) error {
 			}
 		}
 		if last.census != nil {
-			if found, err = b.reconcile(ctx, tx, last); err != nil {
-				return err
-			}
-		}
-		if len(last.catalog.Versions) != b.versions {
-			b.versions, err = len(last.catalog.Versions), syncVersions(ctx, tx, last.catalog)
+			found, err = b.reconcile(ctx, tx, last)
 		}
 		return err
 	})
@@ -119,15 +149,21 @@ func (b *booker) commit(ctx context.Context, group []*batch) error {
 	return nil
 }
 
+func (b *booker) anyTooOld(times []time.Time) bool {
+	both := b.series()
+	return len(times) > 0 && slices.ContainsFunc(both[:], func(s series) bool { return earliest(times...).Before(s.horizon(b.at.time)) })
+}
+
+const moveSQL = `UPDATE mirror SET format = $4, origin = $5, cluster = $6, history = $7, era = $8, index = $9, time = $10, hash = $11,
+	version = $12, recounted = $12, complete_before = $13, landmarks = $14, terms = $15, level = $16, raised = $17,
+	history_from = least(history_from, $10), movements_from = least(movements_from, $10)
+	WHERE origin IS NULL AND $1 = '' OR history = $1 AND index = $2 AND hash = $3`
+
 // move moves the position from where this booker left it, or fails.
 func (b *booker) move(ctx context.Context, tx pgx.Tx, last *batch) error {
 	from, to := b.at, last.to
-	moved, err := tx.Exec(ctx, `UPDATE mirror SET origin = $1, cluster = $2, history = $3, era = $4, index = $5, time = $6, hash = $7, version = $8, complete_before = $9,
-		landmarks = $13, recounted = $14, level = $15, raised = $16,
-		history_from = least(history_from, $6), movements_from = least(movements_from, $6)
-		WHERE origin IS NULL AND $10 = '' OR history = $10 AND index = $11 AND hash = $12`,
-		to.origin, to.cluster, to.history, to.era, to.index, to.time, to.hash[:], last.catalog.Active().Number, last.completeBefore, from.history, from.index, from.hash[:],
-		to.landmarks, to.recounted, to.level, to.raised)
+	moved, err := tx.Exec(ctx, moveSQL, from.history, from.index, from.hash[:], format, to.origin, to.cluster, to.history, to.era, to.index, to.time,
+		to.hash[:], to.recounted, to.completeBefore, to.landmarks, to.terms.String(), to.level, to.raised)
 	if err == nil && moved.RowsAffected() != 1 {
 		return errOvertaken
 	}
@@ -139,57 +175,56 @@ func (b *booker) move(ctx context.Context, tx pgx.Tx, last *batch) error {
 
 // gathered is the rows of some batches.
 type gathered struct {
-	history, lateHistory, movements [][]byte
-	hours                           []time.Time
+	history, lateHistory, movements []block
+	hours                           hours
 	flows                           flows
 }
 
 // gather waits for them.
-func gather(group []*batch) (all gathered, err error) {
+func gather(group []*batch) (*gathered, error) {
+	all := &gathered{hours: hours{}}
 	for _, batch := range group {
 		for _, r := range batch.rows {
 			if r.done != nil {
 				<-r.done
 			}
 			if r.err != nil {
-				return all, r.err
+				return nil, r.err
 			}
-			if all.hours = append(all.hours, r.hours...); r.late {
-				all.lateHistory = append(all.lateHistory, r.history)
-			} else if len(r.history) > 0 {
-				all.history = append(all.history, r.history)
+			if maps.Copy(all.hours, r.hours); r.late {
+				all.lateHistory = append(all.lateHistory, r.history...)
+			} else {
+				all.history = append(all.history, r.history...)
 			}
-			if len(r.movements) > 0 {
-				all.movements = append(all.movements, r.movements)
-				all.flows.merge(r.flows)
-			}
+			all.movements = append(all.movements, r.movements...)
+			all.flows.merge(r.flows)
 		}
 		if batch.census != nil {
-			all.hours = append(all.hours, batch.to.time)
+			all.hours.add(batch.to.time)
+			maps.Copy(all.hours, batch.census.hours)
 		}
 	}
 	return all, nil
 }
 
-// writeRows has the lanes commit the history, while it books the movements. Late rows go with those, since the next start would not delete them.
-func (b *booker) writeRows(ctx context.Context, tx pgx.Tx, rows gathered) error {
-	history, movements := rows.history, rows.movements
+// writeHistory has the lanes commit it.
+func (b *booker) writeHistory(ctx context.Context, history []block) error {
 	var all errgroup.Group
-	for i, share := range slices.Collect(slices.Chunk(history, max((len(history)+len(b.lanes)-1)/len(b.lanes), leastChunks))) {
-		all.Go(func() error { return copyIn(ctx, b.lanes[i], "history ("+historyColumns+")", share...) })
+	for i, share := range slices.Collect(slices.Chunk(history, max((len(history)+len(b.lanes)-1)/len(b.lanes), leastBlocks))) {
+		all.Go(func() error { return copyIn(ctx, b.lanes[i], "history ("+historyColumns+")", share) })
 	}
-	all.Go(func() (err error) {
-		if len(rows.lateHistory) > 0 {
-			err = copyIn(ctx, tx.Conn(), "history ("+historyColumns+")", rows.lateHistory...)
-		}
-		if len(movements) > 0 && err == nil {
-			if err = copyIn(ctx, tx.Conn(), "movements ("+movementColumns+")", movements...); err == nil {
-				err = rows.flows.book(ctx, tx)
-			}
-		}
-		return err
-	})
 	return all.Wait()
+}
+
+// book writes the movements and their sums. Late rows go with those, since the next start would not delete them.
+func (g *gathered) book(ctx context.Context, tx pgx.Tx) error {
+	if err := copyIn(ctx, tx.Conn(), "history ("+historyColumns+")", g.lateHistory); err != nil || len(g.movements) == 0 {
+		return err
+	}
+	if err := copyIn(ctx, tx.Conn(), "movements ("+movementColumns+")", g.movements); err != nil {
+		return err
+	}
+	return g.flows.book(ctx, tx)
 }
 
 // A new archive may begin before the histories part. Then the rows that were set aside come again, and were not lost after all.

@@ -3,8 +3,9 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"slices"
+	"maps"
 	"sync"
+	"time"
 
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/table"
@@ -12,43 +13,73 @@ import (
 )
 
 // A census has the shares of every key at a batch's position. The booker books whatever differs from the database's sums.
+//
+// A key's difference is dated no later than its steps that are overdue, so that its rows still come in the order of their times.
 type census struct {
 	cause  string
-	breaks bool     // the log does not lead here from the database's position
-	kept   uint64   // the last index that is the same in the database's history, at most that of the batch
-	text   [][]byte // key, total and amount. A key with no share has one row of nulls
+	breaks bool    // the log does not lead here from the database's position
+	kept   uint64  // the last index that is the same in the database's history, at most that of the batch
+	text   []block // key, time, total and amount. The time is null for the batch's own, and the rest for a key with no share
+	hours  hours   // of those times
 }
 
 func (f *follower) takeCensus() (*census, error) {
-	c := &census{cause: f.censusCause, breaks: f.rebase != "" && f.rebase != causeOpening, kept: min(f.kept, f.state.Index()), text: make([][]byte, size.Cores())}
+	c := &census{cause: f.censusCause, breaks: f.rebase != "" && f.rebase != causeOpening, kept: min(f.kept, f.state.Index()), hours: hours{}}
 	f.censusCause = ""
-	keys, catalog := make([]keyList, len(c.text)), f.state.Catalog()
-	err := eachEntry(f.ctx, f.state.Machine().Snapshot(), size.Cores, func(worker int) (func(table.Record) error, func()) {
-		r := newReader(&f.programs)
-		r.use(catalog)
-		var s, none shares
-		var moves []move
-		return func(stored table.Record) error {
-			keys[worker].add(stored.Key, unloaded)
-			err := r.count(&s, stored)
-			b := c.text[worker]
-			if moves = appendMoves(moves[:0], &none, &s); len(moves) == 0 {
-				b = endRow(appendNull(appendNull(appendText(b, stored.Key))))
-			}
-			for _, m := range moves {
-				b = endRow(appendNumber(appendName(appendText(b, stored.Key), m.total), m.after))
-			}
-			c.text[worker] = b
-			return err
-		}, r.close
+	takers, m := make([]censusTaker, size.Cores()), f.state.Machine()
+	catalog, now := m.Catalog(), m.Time()
+	err := eachEntry(f.ctx, m.Snapshot(), func(worker int) (func(table.Record) error, func()) {
+		t := &takers[worker]
+		t.reader, t.now = newReader(&f.programs), now
+		t.use(catalog)
+		return t.visit, t.close
 	})
-	f.changed = changed{swept: slices.Concat(keys...)}
+	f.changed = changed{}
+	for _, t := range takers {
+		text, _ := t.text.finish()
+		c.text, f.changed.swept = append(c.text, text...), append(f.changed.swept, t.keys...)
+		maps.Copy(c.hours, t.hours)
+	}
 	return c, err
 }
 
-// eachEntry visits a snapshot's entries, and closes it. It reads as many parts at once as width allows, and lets go of each when it is done.
+// A censusTaker does one worker's share of a census.
+type censusTaker struct {
+	*reader
+	now   int64
+	keys  keyList
+	text  draft
+	hours hours
+	// These are of the entry in hand.
+	shares shares
+	moves  []move
+	head   []byte
+}
+
+func (t *censusTaker) visit(stored table.Record) error {
+	t.keys.add(stored.Key, unloaded)
+	if err := t.count(&t.shares, stored); err != nil {
+		return err
+	}
+	t.head = appendText(t.head[:0], stored.Key)
+	if at := nextStepTime(t.catalog, &t.entry, stored.Layout, t.now); at < t.now {
+		t.hours.add(timeOf(at))
+		t.head = append(timeOf(at).AppendFormat(t.head, time.RFC3339Nano), '\t')
+	} else {
+		t.head = appendNull(t.head)
+	}
+	if t.moves = appendMoves(t.moves[:0], &shares{}, &t.shares); len(t.moves) == 0 {
+		t.text.keep(endRow(appendNull(appendNull(append(t.text.tail, t.head...)))))
+	}
+	for _, m := range t.moves {
+		t.text.keep(endRow(appendNumber(appendName(append(t.text.tail, t.head...), m.total), m.after)))
+	}
+	return nil
+}
+
+// eachEntry visits a snapshot's entries, and closes it. It reads a part on each core, and lets go of each when it is done.
 // Each core's worker first gets a visitor of its own, and a function to end with.
-func eachEntry(ctx context.Context, snapshot *machine.Snapshot, width func() int, begin func(worker int) (visit func(table.Record) error, end func())) error {
+func eachEntry(ctx context.Context, snapshot *machine.Snapshot, begin func(worker int) (visit func(table.Record) error, end func())) error {
 	defer snapshot.Close()
 	type job struct {
 		table.Part
@@ -78,7 +109,7 @@ func eachEntry(ctx context.Context, snapshot *machine.Snapshot, width func() int
 		return cmp.Or(err, context.Cause(ctx))
 	}
 	for part, err := range snapshot.Parts() {
-		if err = cmp.Or(err, await(width()-1)); err != nil {
+		if err = cmp.Or(err, await(size.Cores()-1)); err != nil {
 			return err
 		}
 		reading = append(reading, job{part, make(chan error, 1)})

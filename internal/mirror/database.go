@@ -2,127 +2,84 @@ package mirror
 
 import (
 	"context"
-	_ "embed"
-	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"net"
-	"net/url"
+	"math/rand/v2"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// format names the tables' form.
-const format = "rulebook mirror 1"
-
-//go:embed schema.sql
-var schemaSQL string
-
-// An Address says how to reach a database, and never shows its password.
-type Address struct{ config *pgx.ConnConfig }
-
-const connectWithin = 10 * time.Second
-
-// ParseAddress reads a URL. Whatever that leaves out comes from PostgreSQL's usual variables and files.
-func ParseAddress(text string) (*Address, error) {
-	// No error repeats the text. If a password has a bare / or ?, its rest would be taken for the database's name, which is shown.
-	const form = "write it as postgres://USER:PASSWORD@HOST:PORT/DATABASE, with any of / ? # @ % in the password escaped, as in %2F"
-	u, err := url.Parse(text)
-	if err != nil || u.Scheme != "postgres" && u.Scheme != "postgresql" || u.Opaque != "" || u.Fragment != "" ||
-		strings.Contains(u.RawPath+u.EscapedPath()+u.RawQuery, "@") {
-		return nil, errors.New("that is not the URL of a PostgreSQL database: " + form)
-	}
-	config, err := pgx.ParseConfig(text)
-	if err != nil {
-		return nil, errors.New("that URL has a port or a parameter that is not valid, or names a file that cannot be read: " + form)
-	}
-	if config.ConnectTimeout == 0 {
-		config.ConnectTimeout = connectWithin
-	}
-	return &Address{config}, nil
-}
-
-func (a *Address) String() string {
-	return "postgres://" + a.config.User + "@" + net.JoinHostPort(a.config.Host, strconv.Itoa(int(a.config.Port))) + "/" + a.config.Database
-}
-
-func (a *Address) connect(ctx context.Context, settings map[string]string) (*pgx.Conn, error) {
-	config := a.config.Copy()
-	maps.Copy(config.RuntimeParams, map[string]string{"client_encoding": "UTF8", "timezone": "UTC", "standard_conforming_strings": "on", "jit": "off"})
-	maps.Copy(config.RuntimeParams, settings)
-	conn, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return nil, fmt.Errorf("%s cannot be reached: %w", a, err)
-	}
-	return conn, nil
-}
-
-func hangUp(conn *pgx.Conn) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	conn.Close(ctx) // The server rolls back whatever was open, however this ends.
-}
-
-// Two advisory locks keep out a second mirror, and a stale one:
+// Three advisory locks keep out a second mirror, a stale one, and a second server:
 //
 //   - The writer's lock belongs to a session that only pings. The server ends that session if the pings stop, as when the mirror is frozen.
 //   - Every session that writes shares the sessions' lock. A new writer ends those that hold it, and so their transactions.
+//   - The writer also holds a lock whose number it has drawn. A session that finds that one free is on another server, or the writer's has ended.
 //
-// A session writes only if the writer's lock was still held after it had taken its share, and is never replaced by itself.
+// A session writes only if it found the drawn lock held after it had taken its share, and is never replaced by itself.
 const (
 	writerLock, sessionsLock = 0x52756c65, 0x52756c66
 	pingEvery, forgottenIn   = time.Second, 15 * time.Second
 	pingWithin               = 30 * time.Second
 )
 
+const writerName = "rulebook mirror"
+
 // A database is one attempt's connections.
 type database struct {
-	address *Address
-	holder  *pgx.Conn
-	asking  sync.Mutex // for holder
-	schema  int32      // its id, which tells the locks of several mirrors in one database apart
-	others  []*pgx.Conn
+	address    *Address // of the holder's server alone
+	holder     *pgx.Conn
+	asking     sync.Mutex // for holder
+	schema     int32      // its id, which tells the locks of several mirrors in one database apart
+	schemaName string
+	drawnLock  int64
+	others     []*pgx.Conn
 }
 
 // writing are the settings of a writer's sessions, whatever the server's are.
 func writing(idle time.Duration) map[string]string {
 	return map[string]string{
-		"application_name": "rulebook mirror", "default_transaction_isolation": "read committed",
-		"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0",
-		"idle_session_timeout": strconv.FormatInt(idle.Milliseconds(), 10),
+		"default_transaction_isolation": "read committed", "idle_session_timeout": strconv.FormatInt(idle.Milliseconds(), 10),
+		"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "transaction_timeout": "0",
+		"plan_cache_mode": "force_custom_plan", // A plan for a table that was empty would read it whole, however it has grown.
 	}
 }
 
+// The mirror's schema is the first in the search path. But one that is named after the role comes first as soon as someone makes it,
+// and must not hide the tables that the role already has.
+const findSchemaSQL = `SELECT oid::int4, nspname::text FROM pg_namespace WHERE oid = coalesce(
+	(SELECT relnamespace FROM pg_class WHERE oid = to_regclass('mirror') AND pg_get_userbyid(relowner) = current_user
+		AND current_schema() = current_user AND current_setting('search_path') LIKE '"$user"%'),
+	(SELECT oid FROM pg_namespace WHERE nspname = current_schema()))`
+
 func (a *Address) open(ctx context.Context) (*database, error) {
-	holder, err := a.connect(ctx, writing(forgottenIn))
+	holder, pinned, err := a.connectFirst(ctx, writerName, writing(forgottenIn))
 	if err != nil {
 		return nil, err
 	}
-	db := &database{address: a, holder: holder}
-	var schema *int32
-	var encoding string
-	var standby bool
-	err = holder.QueryRow(ctx, `SELECT (SELECT oid::int4 FROM pg_namespace WHERE nspname = current_schema()), current_setting('server_encoding'), pg_is_in_recovery()`).
-		Scan(&schema, &encoding, &standby)
-	switch {
-	case err != nil:
-	case schema == nil:
-		err = refuse("%s has no schema in its search_path that this role may use. Nothing was changed", a)
-	case encoding != "UTF8" && encoding != "SQL_ASCII":
-		err = refuse("%s has the encoding %s, which cannot hold every key. Nothing was changed. Use a database in UTF8", a, encoding)
-	case standby:
-		err = fmt.Errorf("%s is a standby, and cannot be written", a)
-	default:
-		db.schema = *schema
-		return db, nil
+	db := &database{address: pinned, holder: holder, drawnLock: rand.Int64()}
+	if err := db.findSchema(ctx); err != nil {
+		db.close()
+		return nil, err
 	}
-	db.close()
-	return nil, err
+	return db, nil
+}
+
+func (db *database) findSchema(ctx context.Context) error {
+	var standby bool
+	if err := db.ask(ctx, `SELECT pg_is_in_recovery()`, nil, &standby); err != nil {
+		return err
+	} else if standby {
+		return fmt.Errorf("%s is a standby, and cannot be written", db.address)
+	}
+	if err := db.ask(ctx, findSchemaSQL, nil, &db.schema, &db.schemaName); err == pgx.ErrNoRows {
+		return unfitf("%s has no schema in its search_path that this role may use. Nothing was changed", db.address)
+	} else if err != nil {
+		return err
+	}
+	return db.ask(ctx, `SELECT set_config('search_path', $1, false), pg_advisory_lock($2)`, []any{quoted(db.schemaName), db.drawnLock}, nil, nil)
 }
 
 func (db *database) close() {
@@ -131,12 +88,16 @@ func (db *database) close() {
 	}
 }
 
+const endSessionsSQL = `SELECT count(pg_terminate_backend(pid)) FROM pg_locks
+	WHERE locktype = 'advisory' AND classid::int4 = $1 AND objid::int4 = $2 AND objsubid = 2
+	AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
+
 // takeOver waits until no other mirror writes, and makes the tables if there are none.
 func (db *database) takeOver(ctx context.Context, log *slog.Logger, metrics *Metrics) error {
 	defer metrics.standby.Store(false)
 	for {
 		var got bool
-		if err := db.ask(ctx, &got, `SELECT pg_try_advisory_lock($1, $2)`, writerLock, db.schema); err != nil {
+		if err := db.ask(ctx, `SELECT pg_try_advisory_lock($1, $2)`, []any{writerLock, db.schema}, &got); err != nil {
 			return err
 		} else if got {
 			break
@@ -150,9 +111,7 @@ func (db *database) takeOver(ctx context.Context, log *slog.Logger, metrics *Met
 	}
 	for {
 		var left int
-		err := db.ask(ctx, &left, `SELECT count(pg_terminate_backend(pid)) FROM pg_locks WHERE locktype = 'advisory' AND classid::int4 = $1 AND objid::int4 = $2
-			AND objsubid = 2 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, sessionsLock, db.schema)
-		if err != nil {
+		if err := db.ask(ctx, endSessionsSQL, []any{sessionsLock, db.schema}, &left); err != nil {
 			return err
 		} else if left == 0 {
 			return pgx.BeginFunc(ctx, db.holder, func(tx pgx.Tx) error { return install(ctx, tx) })
@@ -162,12 +121,13 @@ func (db *database) takeOver(ctx context.Context, log *slog.Logger, metrics *Met
 	}
 }
 
-func (db *database) ask(ctx context.Context, answer any, sql string, args ...any) error {
+// ask gets one row through the holder.
+func (db *database) ask(ctx context.Context, sql string, args []any, answers ...any) error {
 	db.asking.Lock()
 	defer db.asking.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, pingWithin)
 	defer cancel()
-	return db.holder.QueryRow(ctx, sql, args...).Scan(answer)
+	return db.holder.QueryRow(ctx, sql, args...).Scan(answers...)
 }
 
 // A querier is a connection or a transaction.
@@ -176,34 +136,10 @@ type querier interface {
 	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
 }
 
-// isInstalled fails if the table "mirror" is someone else's, or another release's.
-func isInstalled(ctx context.Context, q querier) (there bool, err error) {
-	if err := q.QueryRow(ctx, `SELECT to_regclass(quote_ident(current_schema()) || '.mirror') IS NOT NULL`).Scan(&there); err != nil || !there {
-		return false, err
-	}
-	var found string
-	if err := q.QueryRow(ctx, `SELECT coalesce(min(format::text), '') FROM mirror`).Scan(&found); err != nil && codeOf(err) != noColumn {
-		return false, err
-	} else if found != format {
-		return false, refuse("the table \"mirror\" is not that of a %q: it gives the format %.40q. Nothing was changed. "+
-			"Use the rulebook that made it, or give the mirror a database or a schema of its own", format, found)
-	}
-	return true, nil
-}
-
-func install(ctx context.Context, tx pgx.Tx) error {
-	if there, err := isInstalled(ctx, tx); err != nil || there {
-		return err
-	}
-	// The temporary table shows that this right is there too, before anything is kept.
-	_, err := tx.Exec(ctx, `CREATE TEMPORARY TABLE tried () ON COMMIT DROP;`+schemaSQL+`INSERT INTO mirror (format) VALUES (`+literal(format)+`)`)
-	return err
-}
-
 // hold keeps the writer's lock, and returns once that may be lost.
 func (db *database) hold(ctx context.Context) error {
 	for sleep(ctx, pingEvery) == nil {
-		if err := db.ask(ctx, new(int), `SELECT 1`); err != nil {
+		if err := db.ask(ctx, `SELECT`, nil); err != nil {
 			return fmt.Errorf("the session that holds the mirror's lock has ended: %w", err)
 		}
 	}
@@ -212,8 +148,10 @@ func (db *database) hold(ctx context.Context) error {
 
 // sessions opens all those that may write.
 func (db *database) sessions(ctx context.Context, n int) ([]*pgx.Conn, error) {
+	settings := writing(0)
+	settings["search_path"] = quoted(db.schemaName)
 	for range n {
-		conn, err := db.address.connect(ctx, writing(0))
+		conn, err := db.address.connect(ctx, writerName, settings)
 		if err != nil {
 			return nil, err
 		}
@@ -221,6 +159,12 @@ func (db *database) sessions(ctx context.Context, n int) ([]*pgx.Conn, error) {
 		if _, err := conn.Exec(ctx, `SELECT pg_advisory_lock_shared($1, $2)`, sessionsLock, db.schema); err != nil {
 			return nil, err
 		}
+		var free bool
+		if err := conn.QueryRow(ctx, `SELECT pg_try_advisory_xact_lock($1)`, db.drawnLock).Scan(&free); err != nil {
+			return nil, err
+		} else if free {
+			return nil, fmt.Errorf("a session has reached %s, but %w", db.address, errOtherServer)
+		}
 	}
-	return db.others, db.ask(ctx, new(int), `SELECT 1`)
+	return db.others, nil
 }

@@ -64,9 +64,6 @@ func (f *follower) nextFiling() *filing {
 		}
 		return len(next.entries) < filingEntries/4*quarters && held < filingBytes/4*quarters
 	})
-	if len(f.recounts) > 0 {
-		now = f.recounts[0].mark()
-	}
 	next.through, next.left = f.changed.through(now), f.changed.len()
 	f.filedThrough = next.through
 	return next
@@ -76,13 +73,8 @@ func (f *follower) nextFiling() *filing {
 func (s *service) file(ctx context.Context, sessions []*pgx.Conn, filings <-chan *filing, slots, idle <-chan struct{}, readyAt uint64) error {
 	filers := make([]*filer, len(sessions))
 	for i, session := range sessions {
-		filers[i] = &filer{session: session, reader: newReader(&s.programs)}
+		filers[i] = &filer{session: session, reader: newReader(&s.programs), nul: s.nul}
 		defer filers[i].close()
-		_, err := session.Exec(ctx, `SET temp_buffers = '32MB';
-			CREATE TEMPORARY TABLE fresh_entries (key text COLLATE "C", version integer, counted boolean, totals jsonb, entry json) ON COMMIT DELETE ROWS`)
-		if err != nil {
-			return err
-		}
 	}
 	for next := range filings {
 		select {
@@ -111,64 +103,60 @@ func (s *service) file(ctx context.Context, sessions []*pgx.Conn, filings <-chan
 	return nil
 }
 
-// A filer writes entries through one session.
+// A filer writes entries through one session. It has no temporary table, since one that lasts would keep PostgreSQL from freezing.
 type filer struct {
 	*reader
-	session    *pgx.Conn
-	shares     shares
-	text, json []byte
+	session *pgx.Conn
+	nul     nulSpelling
+	shares  shares
+	json    []byte
 }
+
+// entryColumns are some entries on their way to the table, and the keys of those that are deleted.
+type entryColumns struct {
+	keys, totals, entries, deleted []string
+	versions                       []uint32
+	counted                        []bool
+	size                           int
+}
+
+const storeEntriesSQL = `WITH deleted AS (DELETE FROM entries WHERE key = ANY ($6::text[]))
+	INSERT INTO entries (key, version, counted, totals, entry) SELECT key, version, counted, totals::jsonb, entry::json
+	FROM unnest($1::text[], $2::integer[], $3::boolean[], $4::text[], $5::text[]) AS given (key, version, counted, totals, entry)
+	ON CONFLICT (key) DO UPDATE SET version = excluded.version, counted = excluded.counted, totals = excluded.totals, entry = excluded.entry`
 
 func (f *filer) write(ctx context.Context, c *lifecycle.Catalog, entries []filed) (err error) {
 	f.use(c)
 	slices.SortFunc(entries, func(a, b filed) int { return bytes.Compare(a.Key, b.Key) }) // which is kinder to the index
 	for len(entries) > 0 && err == nil {
-		deletes := false
-		for f.text = f.text[:0]; len(entries) > 0 && len(f.text) < shareBytes && err == nil; entries = entries[1:] {
-			err, deletes = f.print(entries[0]), deletes || !entries[0].exists
+		var to entryColumns
+		for ; len(entries) > 0 && to.size < shareBytes && err == nil; entries = entries[1:] {
+			err = f.print(&to, entries[0])
 		}
 		if err == nil {
-			err = pgx.BeginFunc(ctx, f.session, func(tx pgx.Tx) error { return f.store(ctx, tx, deletes) })
+			_, err = f.session.Exec(ctx, storeEntriesSQL, to.keys, to.versions, to.counted, to.totals, to.entries, to.deleted)
 		}
 	}
 	return err
 }
 
-func (f *filer) print(e filed) (err error) {
-	if f.text = appendText(f.text, e.Key); !e.exists {
-		f.text = endRow(appendNull(appendNull(appendNull(appendNull(f.text)))))
+func (f *filer) print(to *entryColumns, e filed) (err error) {
+	if to.size += len(e.Key); !e.exists {
+		to.deleted = append(to.deleted, storedText(e.Key))
 		return nil
 	}
 	if err := f.count(&f.shares, e.Record); err != nil {
 		return err
 	}
-	if f.json, err = f.printer.AppendEntry(f.json[:0], &f.entry, e.Layout); err != nil {
+	f.json = f.shares.appendJSON(f.json[:0])
+	totals := len(f.json)
+	if f.json, err = f.printer.AppendEntry(f.json, &f.entry, e.Layout); err != nil {
 		return err
 	}
-	f.json[0] = '{' // in place of a comma
-	counted := "t"
-	if f.shares.failed {
-		counted = "f"
-	}
-	b := append(f.shares.appendJSON(appendName(appendNumber(f.text, int64(versionFor(f.catalog, e.Layout))), counted)), '\t')
-	f.text = endRow(appendJSON(b, append(f.json, '}')))
+	f.json[totals] = '{' // in place of a comma
+	text := string(f.nul.spell(append(f.json, '}')))
+	to.keys, to.totals, to.entries = append(to.keys, storedText(e.Key)), append(to.totals, text[:totals]), append(to.entries, text[totals:])
+	to.versions, to.counted = append(to.versions, versionFor(f.catalog, e.Layout)), append(to.counted, !f.shares.failed)
+	to.size += len(text)
 	return nil
-}
-
-func (f *filer) store(ctx context.Context, tx pgx.Tx, deletes bool) error {
-	if err := copyIn(ctx, tx.Conn(), "fresh_entries", f.text); err != nil {
-		return err
-	}
-	sql := `INSERT INTO entries (key, version, counted, totals, entry) SELECT * FROM fresh_entries WHERE entry IS NOT NULL
-		ON CONFLICT (key) DO UPDATE SET version = excluded.version, counted = excluded.counted, totals = excluded.totals, entry = excluded.entry;`
-	if deletes {
-		sql += `DELETE FROM entries WHERE key = ANY (ARRAY(SELECT key FROM fresh_entries WHERE entry IS NULL))`
-	}
-	_, err := tx.Exec(ctx, sql)
-	return err
-}
-
-func copyIn(ctx context.Context, session *pgx.Conn, table string, texts ...[]byte) error {
-	_, err := session.PgConn().CopyFrom(ctx, joined(texts), "COPY "+table+" FROM STDIN")
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/rulebook/api/protocol"
@@ -15,18 +16,18 @@ import (
 	"example.com/rulebook/internal/size"
 )
 
-// The replay stops while so many batches wait for the database. That bounds its memory.
-const waitingBatches = 4
+// The replay stops while so many batches wait for the database. It ends a batch within a segment, once that has about so many bytes of text.
+// Together they bound its memory.
+const waitingBatches, batchBytes = 4, 32 << 20
 
 // A batch is all that is to be written for some whole commands: usually a segment's.
 type batch struct {
-	to             *position // nil if it has only a filing
-	catalog        *lifecycle.Catalog
-	completeBefore time.Time
-	rows           []*rows
-	census         *census // which comes after the rows
-	filing         *filing
-	current        time.Time // when the archive was seen to have nothing more; zero if it had
+	to      *position // nil if it has only a filing
+	catalog *lifecycle.Catalog
+	rows    []*rows
+	census  *census // which comes after the rows
+	filing  *filing
+	current time.Time // when the archive was seen to have nothing more; zero if it had
 }
 
 // A follower replays the archive, and cuts what it hears into batches.
@@ -43,14 +44,15 @@ type follower struct {
 	failure  error
 	catalog  *lifecycle.Catalog // of the last command
 	prepared []protocol.Hash
+	terms    terms
 
 	chunk        *chunk
 	work, spare  chan *chunk
 	rows         []*rows
 	images       []machine.Image
 	recounts     []*recount
-	counting     sync.WaitGroup // of their goroutines
-	censusCause  string         // of the one that is owed
+	inHand       atomic.Int64 // the size of the rows that have been made since the last batch
+	censusCause  string       // of the one that is owed
 	changed      changed
 	filedThrough mark
 }
@@ -65,6 +67,9 @@ func newFollower(s *service, start *start, batches chan<- *batch, slots chan str
 	} else if int64(start.state.Index()) > start.from.entries.index { // No replay can tell which entries have changed.
 		f.censusCause = causeGap
 	}
+	if start.from.cluster == start.head.Cluster {
+		f.terms = start.from.terms.through(start.kept)
+	}
 	for range cap(f.spare) {
 		f.spare <- new(chunk)
 	}
@@ -72,19 +77,16 @@ func newFollower(s *service, start *start, batches chan<- *batch, slots chan str
 }
 
 func (f *follower) run(ctx context.Context) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer f.counting.Wait()
-	defer stop()
 	f.ctx = ctx
 	var scribes sync.WaitGroup
 	defer scribes.Wait()
 	defer close(f.work)
 	for range size.Cores() {
 		scribes.Go(func() {
-			s, scratch := &scribe{reader: newReader(&f.programs)}, new(rows)
+			s := &scribe{reader: newReader(&f.programs), nul: f.nul}
 			defer s.close()
 			for c := range f.work {
-				s.transcribe(c, scratch)
+				f.inHand.Add(int64(s.transcribe(c)))
 				f.spare <- c
 			}
 		})
@@ -93,7 +95,7 @@ func (f *follower) run(ctx context.Context) error {
 	if err := f.pause(false); err != nil {
 		return err
 	}
-	return f.state.Follow(ctx, f.hear, f.pause)
+	return f.state.Follow(ctx, f.hear, f.afterTurn, f.pause)
 }
 
 // checkPosition finds out whether the replay has had the database's results, when it comes to that index.
@@ -157,18 +159,33 @@ func (f *follower) sendChunk() {
 	}
 }
 
-// pause comes between segments, when the machine may be asked anything.
-func (f *follower) pause(atEnd bool) error {
-	m := f.state.Machine()
+// afterTurn comes every few batches of the log.
+func (f *follower) afterTurn() error {
+	if err := f.takeStock(); err != nil || f.inHand.Load() < batchBytes {
+		return err
+	}
+	return f.pause(false)
+}
+
+// takeStock does what needs the machine to be at rest.
+func (f *follower) takeStock() error {
 	if f.failure != nil {
 		return f.failure
 	}
-	f.noteCatalog(m.Catalog(), m.Index())
-	f.prepareModules(m.Catalog())
-	f.sendChunk()
-	if err := f.tendRecounts(); err != nil || !f.caughtUp {
+	if f.caughtUp {
+		f.terms = f.terms.with(termEnd{f.state.Position(), f.state.Index()})
+	}
+	return f.runRecounts()
+}
+
+// pause hands over a batch. It comes between segments, and within one that has many rows.
+func (f *follower) pause(atEnd bool) error {
+	m := f.state.Machine()
+	if err := f.takeStock(); err != nil || !f.caughtUp {
 		return err
 	}
+	f.prepareModules(m.Catalog())
+	f.sendChunk()
 	for {
 		b, err := f.cutBatch()
 		if err != nil {
@@ -202,23 +219,25 @@ func (f *follower) send(b *batch) error {
 func (f *follower) cutBatch() (b *batch, err error) {
 	m := f.state.Machine()
 	b = &batch{catalog: m.Catalog(), rows: f.rows}
-	to := position{origin: f.origin(), line: lineOf(f.head), index: m.Index(), time: timeOf(m.Time()), hash: m.Chain(), landmarks: landmarksOf(m), vintage: vintageOf(m), recounted: b.catalog.Active().Number}
-	unbooked := f.firstUnbooked()
-	if unbooked != nil {
-		to.recounted = unbooked.Number - 1
+	to := position{
+		origin: f.origin(), line: lineOf(f.head), index: m.Index(), time: timeOf(m.Time()), hash: m.Chain(),
+		landmarks: landmarksOf(m), terms: f.terms, vintage: vintageOf(m), recounted: b.catalog.Active().Number,
 	}
 	if to.index > f.head.Index && f.state.History != "" && f.state.History != to.history { // An override that lost nothing raises the era.
 		to.history, to.era = f.state.History, to.era+1
+	}
+	f.inHand.Store(0)
+	if f.censusCause == "" && f.cut.miscounts(b.catalog) {
+		f.censusCause = causeRecount
 	}
 	if f.rows = nil; f.censusCause != "" {
 		if b.census, err = f.takeCensus(); err != nil {
 			return nil, err
 		}
 	}
-	if b.census != nil || to.index != f.cut.index || !to.is(f.cut.line) || to.recounted != f.cut.recounted {
-		if f.cut, b.to, b.completeBefore = to, &to, completeBefore(m); unbooked != nil && timeOf(unbooked.ActivatedAt).Before(b.completeBefore) {
-			b.completeBefore = timeOf(unbooked.ActivatedAt)
-		}
+	if b.census != nil || to.index != f.cut.index || !to.is(f.cut.line) || to.recounted != f.cut.recounted || f.cut.former {
+		to.completeBefore = completeBefore(m)
+		f.cut, b.to = to, &to
 	}
 	b.filing = f.nextFiling()
 	return b, nil
@@ -229,18 +248,21 @@ func completeBefore(m *machine.Machine) time.Time {
 	const mostScans = 200 // The hints may be too early until they have been scanned, which is safe.
 	for i := 0; i < mostScans && m.Scan(machine.Scan{Now: m.Time(), Most: math.MaxInt}).More; i++ {
 	}
-	earliest := min(m.Time(), m.Contents().Earliest)
+	first := min(m.Time(), m.Contents().Earliest)
 	if g := m.Catalog().Migration; g != nil {
-		earliest = min(earliest, g.StartedAt)
+		first = min(first, g.StartedAt)
 	}
-	return timeOf(earliest)
+	if s := m.Catalog().Schedule; s.Pending() { // It may yet take effect at its set time.
+		first = min(first, s.At)
+	}
+	return timeOf(first)
 }
 
 // prepareModules compiles those that are staged, so that an upgrade holds up no history.
 func (f *follower) prepareModules(c *lifecycle.Catalog) {
 	var staged []protocol.Hash
 	for _, module := range c.Complete() {
-		if staged = append(staged, module.Hash); f.caughtUp && !slices.Contains(f.prepared, module.Hash) {
+		if staged = append(staged, module.Hash); !slices.Contains(f.prepared, module.Hash) {
 			f.programs.prepare(module.Hash, c.ModuleWithHash(module.Hash))
 		}
 	}

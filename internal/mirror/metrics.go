@@ -67,6 +67,21 @@ func (m *Metrics) entriesLag() float64 {
 	return m.lag() + max(m.at.time.Sub(timeOf(m.entries.time)).Seconds(), 0)
 }
 
+// noteStart takes the database's position, so that a mirror which starts far behind says so.
+func (m *Metrics) noteStart(from position, current bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if from.origin == "" || from.time.UnixNano() == 0 { // An imported state has no time.
+		return
+	}
+	if current {
+		m.current = time.Now()
+	} else if from.index != m.at.index { // What it knew was of another position.
+		m.current = from.time
+	}
+	m.at, m.entries = from, from.entries
+}
+
 func (m *Metrics) noteBooked(at position, current time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -8,10 +8,11 @@
 //  1. Nothing is written before a seal of the cluster's covers it (archive.Held).
 //  2. One transaction writes the movements of whole commands, adds them to the totals, and moves the position from the value that it
 //     expects. So each is booked once, and no sum has half a transfer. The history is whole up to that position (booker.go).
-//  3. Only the holder of a lock writes, and it first ends every session of the holder before it (database.go).
+//  3. Only the holder of a lock writes, and it first ends every session of the holder before it. All its sessions are on one server (database.go).
 //  4. After any trouble it begins afresh from the position in the database, and checks that position's hash against its replay (start.go).
 //  5. An entry's shares are a pure function of the entry and the catalog, and every change of either is booked. So a key's
-//     movements add up to its shares. Where the log does not lead on, a census books whatever differs (census.go).
+//     movements add up to its shares, and come in the order of both their indexes and their times (reader.go).
+//     Where the log does not lead on, a census books whatever differs (census.go).
 //  6. Entries are written apart, and give way to the history, so that a rewrite of them all does not hold it up. They are never ahead of the position, and
 //     writing one twice does no harm. Their own position says from where a replay must find the keys that have changed (changed.go).
 //
@@ -21,6 +22,7 @@ package mirror
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,7 +56,10 @@ type service struct {
 	Config
 	programs programs
 	reached  bool // both the archive and the database, at some time
+	worked   bool // The booker has done a batch.
 	ready    bool
+	nul      nulSpelling
+	dropping sync.Mutex // keeps a partition from going while the booker needs it. Nobody waits for it within a transaction
 	detours  detours
 	detoured bool // by the last attempt
 }
@@ -66,12 +71,15 @@ func Run(ctx context.Context, c Config) error {
 	defer s.programs.close()
 	for pause := leastPause; ; pause = min(2*pause, mostPause) {
 		began := time.Now()
-		err := s.attempt(ctx)
+		err := explain(s.attempt(ctx))
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case !s.reached || isLasting(err):
-			return explain(err)
+		case !s.reached || isLasting(err, s.worked):
+			return err
+		case codeOf(err) == untranslatable && s.nul == exactNul:
+			pause, s.nul = leastPause, legibleNul
+			s.Log.Warn(`an index cannot take a NUL in JSON, so this mirror will write each as \uFFFD. Put legible() in that index to keep them`)
 		case s.detoured || time.Since(began) > time.Minute:
 			pause, s.detoured = leastPause, false
 		}
@@ -104,7 +112,7 @@ func (s *service) attempt(ctx context.Context) (err error) {
 	if err = s.follow(ctx, a, db); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	return err
+	return db.blameIndexes(ctx, err)
 }
 
 // follow runs the stages. If the archive fails, those that write first finish what has been attested.
@@ -128,17 +136,22 @@ func (s *service) follow(ctx context.Context, a *archive.Archive, db *database) 
 		return err
 	}
 	defer start.state.Close()
+	s.Metrics.noteStart(from, from.is(lineOf(start.head)) && from.index >= start.head.Index)
 	s.Log.Info("following the archive", "database", s.Database.String(), "mirrored", from.index, "snapshot", start.state.Index())
 
 	batches, filings, slots := make(chan *batch, waitingBatches), make(chan *filing, waitingFilings), make(chan struct{}, waitingFilings)
 	idle := make(chan struct{})
+	b := &booker{service: s, session: sessions[0], lanes: lanes, idle: idle, at: from}
+	if err := b.prepare(ctx); err != nil {
+		return err
+	}
 	writers, writing := errgroup.WithContext(ctx)
 	tidying, stopTidying := context.WithCancel(writing)
 	writers.Go(func() error { return s.tidy(tidying, sessions[1]) })
 	writers.Go(func() error {
 		defer close(filings)
 		defer close(idle)
-		return (&booker{service: s, session: sessions[0], lanes: lanes, idle: idle, at: from}).run(writing, batches, filings)
+		return b.run(writing, batches, filings)
 	})
 	writers.Go(func() error {
 		defer stopTidying()
@@ -147,10 +160,11 @@ func (s *service) follow(ctx context.Context, a *archive.Archive, db *database) 
 	f := newFollower(s, start, batches, slots)
 	stopped := f.run(writing)
 	close(batches)
-	if err := writers.Wait(); err != nil {
+	err = writers.Wait()
+	if s.detours.keepFor(lineOf(start.head), b.at); err != nil {
 		return err
 	}
-	s.detoured = s.detours.note(start, stopped)
+	s.detoured = s.detours.note(start.state, stopped)
 	return stopped
 }
 

@@ -1,8 +1,11 @@
 package mirror
 
 import (
+	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -10,6 +13,8 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/archive"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // The tests that need PostgreSQL are in cmd/rulebook/mirroring.
@@ -120,7 +125,7 @@ func TestWhereHistoriesPart(t *testing.T) {
 		"we noted a shared era late":  {list(7, 15), list(6, 5, 7, 10, 8, 20), 20},
 		"they have forgotten the old": {list(6, 5, 7, 10), list(7, 10, 8, 20), 20},
 	} {
-		if got, err := parting(c.ours, c.theirs); got != c.want || err != nil {
+		if got, _, err := parting(c.ours, c.theirs); got != c.want || err != nil {
 			t.Errorf("%s: they part at %d, with %v", name, got, err)
 		}
 	}
@@ -145,10 +150,102 @@ func TestLandmarksAreTrustedOnlyWhereNoneCanBeMissing(t *testing.T) {
 	}
 }
 
+func TestHowMuchAnOverrideHasKept(t *testing.T) {
+	at := func(term, batch uint64) consensus.Position { return consensus.Position{Term: term, Index: batch} }
+	final := func(term, batch uint64) consensus.Span { return consensus.Span{Last: at(term, batch)} }
+	unfinal := func(term, batch uint64) consensus.Span { return consensus.Span{FirstTerm: term, Last: at(term, batch)} }
+	const unknown = 0
+	var ours terms
+	for _, end := range []termEnd{{at(2, 5), 50}, {at(2, 10), 100}, {at(4, 20), 200}, {at(6, 30), 300}} {
+		ours = ours.with(end)
+	}
+	for name, c := range map[string]struct {
+		ours terms
+		kept []consensus.Span
+		want uint64
+	}{
+		"all of ours":                       {ours, []consensus.Span{final(6, 30), unfinal(6, 35)}, neverParted},
+		"only final batches":                {ours, []consensus.Span{final(4, 15)}, neverParted},
+		"some that became final":            {ours, []consensus.Span{final(2, 8), unfinal(2, 10), unfinal(4, 15)}, neverParted},
+		"an old leader's, over two terms":   {ours, []consensus.Span{final(2, 8), unfinal(2, 40)}, 100},
+		"a later leader's":                  {ours, []consensus.Span{final(2, 8), unfinal(2, 10), unfinal(4, 22)}, 200},
+		"a leader's that we never heard of": {ours, []consensus.Span{final(2, 10), unfinal(3, 25)}, 100},
+		"one that began within our term":    {ours, []consensus.Span{final(4, 15), unfinal(5, 25)}, unknown},
+		"from before our first term":        {ours[1:], []consensus.Span{final(2, 8), unfinal(2, 40)}, unknown},
+		"final, and we know no term":        {nil, []consensus.Span{final(2, 8)}, neverParted},
+		"not final, and we know no term":    {nil, []consensus.Span{final(2, 8), unfinal(2, 9)}, unknown},
+	} {
+		got, known := c.ours.keptBy(consensus.History{Began: 1<<52 + 1, Kept: c.kept})
+		if known != (c.want != unknown) || known && got != c.want {
+			t.Errorf("%s: it has kept through %d, known %t", name, got, known)
+		}
+	}
+}
+
+func TestPartitionsAreFewAndFitBetweenThoseOfBefore(t *testing.T) {
+	now := time.Date(2027, 1, 10, 12, 30, 0, 0, time.UTC)
+	for _, days := range []time.Duration{0, 7, 90, 365, 36500} {
+		for _, s := range (&Config{Keep: days * 24 * time.Hour, KeepMovements: days * 24 * time.Hour}).series() {
+			from := now.Add(-50 * s.unit).Truncate(s.unit)
+			all := []partition{{From: from, To: from.Add(s.unit)}}
+			for at := now; at.Year() > 1970; at = at.Add(-time.Hour - now.Sub(at)/2000) {
+				if place, found := locate(all, at); !found {
+					all = slices.Insert(all, place, s.fit(all, at, now))
+					if _, found := locate(all, at); !found {
+						t.Fatalf("%s, %d days: %v lacks %s", s.table, days, all[place], at)
+					}
+				}
+			}
+			for i, p := range all[1:] {
+				if p.From.Before(all[i].To) || p.Name == all[i].Name {
+					t.Errorf("%s, %d days: %v overlaps %v", s.table, days, p, all[i])
+				}
+			}
+			if len(all) > mostPartitions+5 {
+				t.Errorf("%s has %d partitions for %d days", s.table, len(all), days)
+			}
+		}
+	}
+}
+
+func TestTheRowsOfAWideCallTakeLittleMoreThanItsArguments(t *testing.T) {
+	const calls, keys = 20, 100
+	s := &scribe{out: new(rows), moves: []move{{"money", 0, 1}}}
+	for range calls {
+		var args []byte
+		for len(args) < 30_000 {
+			args = append(args, rand.Text()...)
+		}
+		for key := range keys {
+			s.write(event{key: fmt.Append(nil, key), cause: "pay"}, nil, machine.OK, nil, args, nil)
+		}
+	}
+	s.finish()
+	held := 0
+	for _, b := range slices.Concat(s.out.history, s.out.movements) {
+		held += len(b.bytes)
+	}
+	text, err := io.ReadAll(&blockReader{blocks: s.out.history})
+	if lines := bytes.Count(text, []byte("\n")); err != nil || lines != calls*keys || held > 2*blockBytes+calls*30_000*4 {
+		t.Errorf("%d rows of %d bytes take %d, with %v", lines, s.out.size, held, err)
+	}
+}
+
+func TestTheLagCountsFromTheDatabasesPosition(t *testing.T) {
+	from := position{origin: "o", index: 7, time: time.Now().Add(-100 * time.Hour)}
+	m := NewMetrics()
+	if m.noteStart(from, false); m.lag() < (100 * time.Hour).Seconds() {
+		t.Errorf("a mirror that is days behind reports %.0f s", m.lag())
+	}
+	if m.noteStart(from, true); m.lag() > (50 * time.Hour).Seconds() {
+		t.Errorf("one that has all of a quiet ledger reports %.0f s", m.lag())
+	}
+}
+
 func TestNoErrorShowsAPassword(t *testing.T) {
 	for _, text := range []string{
 		"host=h password=secret", "postgres://u:secret@h:port/d", "postgres://u:1/secret@h/d", "postgres://u:1?secret@h/d", "postgres://u:1#secret@h/d",
-		"postgres://u:secret%@h/d", "postgres:secret", "postgres://u@h/d?password=secret&sslmode=perhaps",
+		"postgres://u:p@secret@h/d", "postgres://u:secret%@h/d", "postgres:secret", "postgres://u@h/d?password=secret&sslmode=perhaps",
 	} {
 		if _, err := ParseAddress(text); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%s gives %v", text, err)

@@ -44,7 +44,7 @@ func vintageOf(m *machine.Machine) vintage {
 }
 
 // hasAllLandmarksTo reports whether every override and restore between two states of one ledger is sure to have left its landmark.
-// An override leaves one from level 5. A restore by release 1.4.0 leaves none, and no later restore can tell that.
+// An override leaves one from level 5. A restore by release 1.4.0 left none, and its backups can still be restored.
 // That release cannot read level 6, so two states that come from one raise have no such restore between them.
 func (v vintage) hasAllLandmarksTo(other vintage, sameCluster bool) bool {
 	if sameCluster {
@@ -55,12 +55,15 @@ func (v vintage) hasAllLandmarksTo(other vintage, sameCluster bool) bool {
 
 const neverParted = math.MaxInt64
 
-// parting returns the index at which either of two histories left the last era that they share.
-func parting(ours, theirs string) (index uint64, err error) {
+// restoredEra is the least that a landmark has in place of an era, if it marks a restore.
+const restoredEra = 1 << 63
+
+// parting returns the index at which either of two histories left the last era that they share, and whether theirs left it by an override.
+func parting(ours, theirs string) (index uint64, overridden bool, err error) {
 	var lists [2][]landmark
 	for i, text := range [...]string{ours, theirs} {
 		if err := json.Unmarshal([]byte(text), &lists[i]); err != nil {
-			return 0, err
+			return 0, false, err
 		}
 	}
 	for i, l := range slices.Backward(lists[0]) {
@@ -75,5 +78,5 @@ func parting(ours, theirs string) (index uint64, err error) {
 			index = min(index, rest[0].Index)
 		}
 	}
-	return index, nil
+	return index, len(lists[1]) > 0 && lists[1][0].Era < restoredEra, nil
 }

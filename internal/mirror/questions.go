@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -22,6 +23,7 @@ type Standpoint struct {
 
 	completeBefore, historyFrom, movementsFrom time.Time
 	version, recounted                         uint32
+	format                                     string
 }
 
 // A Question is about one key or all, now or at a past time.
@@ -38,10 +40,7 @@ func storedKey(key string) string {
 			raw = decoded
 		}
 	}
-	if isText(raw) {
-		return key
-	}
-	return hexPrefix + hex.EncodeToString(raw)
+	return storedText(raw)
 }
 
 // until is the last time that counts.
@@ -54,15 +53,15 @@ func (q Question) until() time.Time {
 
 // ask gives answer one state of the database. The lock comes before that state is chosen, since a dropped partition would vanish from it.
 func (a *Address) ask(ctx context.Context, table string, at *Standpoint, answer func(pgx.Tx) error) error {
-	conn, err := a.connect(ctx, map[string]string{"application_name": "rulebook"})
+	conn, err := a.connect(ctx, "rulebook", nil)
 	if err != nil {
 		return err
 	}
 	defer hangUp(conn)
 	empty := fmt.Errorf("%s holds no mirror yet: run `rulebook mirror` until it says that it is ready", a)
-	if there, err := isInstalled(ctx, conn); err != nil {
+	if at.format, err = findFormat(ctx, conn); err != nil {
 		return err
-	} else if !there {
+	} else if at.format == "" {
 		return empty
 	}
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
@@ -96,6 +95,15 @@ func (s *Standpoint) check(q Question, what string, from time.Time) error {
 		s.warn("timers, a pass or a recount from %s on have yet to run, so this may yet change", s.completeBefore.UTC().Format(time.RFC3339Nano))
 	}
 	return nil
+}
+
+// missingSQL holds for a break that may have left rows out, from a time up to another.
+func (s *Standpoint) missingSQL(from, to string) string {
+	missingFrom := "missing_from"
+	if s.format == formerFormat {
+		missingFrom = `CASE cause WHEN '` + causeRestore + `' THEN 'epoch' ELSE left_time END`
+	}
+	return fmt.Sprintf(`(kept_index < resumed_index OR corrected > 0) AND resumed_time >= %s AND least(%s, resumed_time) <= %s`, from, missingFrom, to)
 }
 
 // warnOfBreaks tells of those for which a condition holds.
@@ -148,15 +156,16 @@ func (a *Address) History(ctx context.Context, q Question, causes []string, last
 			return err
 		}
 		slices.Reverse(h.Rows)
-		for i := range h.Rows {
-			h.Rows[i].Time = h.Rows[i].Time.UTC()
+		for i, r := range h.Rows {
+			h.Rows[i].Time = r.Time.UTC()
+			h.Rows[i].Args, h.Rows[i].Reply = []byte(toExactNul.Replace(string(r.Args))), []byte(toExactNul.Replace(string(r.Reply)))
 		}
 		since := h.historyFrom
 		if len(h.Rows) == last {
 			since = h.Rows[0].Time
 		}
-		return h.warnOfBreaks(ctx, tx, `resumed_time >= $2 AND least(left_time, resumed_time) <= $3 AND (kept_index < resumed_index OR corrected > 0)
-			OR number IN (SELECT break FROM history_lost WHERE key = $1)`, h.Key, since, q.until())
+		slices.SortStableFunc(h.Rows, func(a, b Row) int { return cmp.Compare(a.Index, b.Index) }) // Release 1.5.0 dated some out of that order.
+		return h.warnOfBreaks(ctx, tx, h.missingSQL("$2", "$3")+` OR number IN (SELECT break FROM history_lost WHERE key = $1)`, h.Key, since, q.until())
 	})
 }
 
@@ -173,7 +182,8 @@ const (
 		UNION ALL SELECT total, moved FROM movements WHERE time BETWEEN date_trunc('minute', @at::timestamptz) AND @at`
 	sharesSQL = `SELECT total, amount FROM carried WHERE key = @key UNION ALL SELECT total, moved FROM movements WHERE key = @key AND time <= @at`
 	// A total that the version of that time declares is there even if nothing has moved it.
-	declaredSQL = `SELECT unnest(totals) AS total FROM (SELECT totals FROM versions WHERE activated_at <= @at OR number = 1 ORDER BY number DESC LIMIT 1) AS active`
+	declaredSQL = `SELECT unnest(totals) AS total FROM (SELECT totals FROM versions
+		WHERE activated_at <= @at AND number <= (SELECT version FROM mirror) OR number = 1 ORDER BY number DESC LIMIT 1) AS active`
 	// The log gives an imported state no time, so its shares are dated 1970. Its overdue timers are dated before the import too.
 	onlyImportedSQL = `SELECT EXISTS (SELECT FROM flows WHERE minute = 'epoch' AND cause = '` + causeOpening + `')
 		AND NOT EXISTS (SELECT FROM flows WHERE minute > 'epoch' AND minute <= @at AND cause NOT LIKE 'timer:%')`
@@ -186,8 +196,8 @@ func (a *Address) Totals(ctx context.Context, q Question) (*Totals, error) {
 		if err := t.check(q, "movements", t.movementsFrom); err != nil {
 			return err
 		}
-		if t.recounted < t.version && q.At.IsZero() {
-			t.warn("the mirror is still checking that version %d counts every entry as before. If some count in another way, this will change", t.recounted+1)
+		if err := t.warnOfOvertaken(ctx, tx, q); err != nil {
+			return err
 		}
 		amounts := totalsSQL
 		if q.Key != "" {
@@ -218,6 +228,18 @@ func (a *Address) Totals(ctx context.Context, q Question) (*Totals, error) {
 		} else if early && !q.At.IsZero() {
 			t.warn("no call had moved a total by then, so this rests on what was imported, which may have been later")
 		}
-		return t.warnOfBreaks(ctx, tx, `resumed_time > $1 AND (left_time < $1 OR cause = '`+causeRestore+`' AND corrected > 0)`, q.until())
+		return t.warnOfBreaks(ctx, tx, t.missingSQL("$1", "$1"), q.until())
 	})
+}
+
+// warnOfOvertaken says if the present totals may have entries that an upgrade has yet to reach. A past time has its own warning.
+func (s *Standpoint) warnOfOvertaken(ctx context.Context, tx pgx.Tx, q Question) error {
+	var overtaken bool
+	err := tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM versions WHERE number = $1 AND number > 1 AND activated_at > $2)`, s.version, s.completeBefore).
+		Scan(&overtaken)
+	if q.At.IsZero() && (overtaken || s.recounted < s.version) {
+		s.warn("some entries have steps from before version %d yet to run, and until then count as they did. "+
+			"If that version counts in another way, this will change", s.version)
+	}
+	return err
 }

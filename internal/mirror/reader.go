@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"math"
 	"math/big"
 	"slices"
 	"strconv"
@@ -46,7 +47,7 @@ func (r *reader) close() {
 	r.catalog = nil
 }
 
-// versionFor returns the version that counts an entry: the last that has its layouts.
+// versionFor returns the last version that has an entry's layouts.
 func versionFor(c *lifecycle.Catalog, layout uint32) uint32 {
 	if c.Converting() && c.AwaitsPass(layout) {
 		return c.Converted - 1
@@ -54,8 +55,41 @@ func versionFor(c *lifecycle.Catalog, layout uint32) uint32 {
 	return c.Active().Number
 }
 
+// firstVersionFor returns one before which no version can count an entry, or else 1.
+func firstVersionFor(c *lifecycle.Catalog, layout uint32) uint32 {
+	if c.Converting() && c.AwaitsPass(layout) {
+		return 1
+	}
+	return max(c.Converted, 1)
+}
+
+// countingVersion returns the version that counts an entry: the one under which its next step fell due, or else the active one.
+// So an upgrade that overtakes some steps reaches the entry only after them, and its rows come in the order of their times.
+func countingVersion(c *lifecycle.Catalog, e *entry.Entry, layout uint32) uint32 {
+	version := c.Active().Number
+	if c.AwaitsPass(layout) {
+		version = c.PassStart().Version
+	}
+	if _, at, found := c.NextTimer(e, lifecycle.Instant{Version: version - 1, Time: math.MaxInt64}); found {
+		version = at.Version
+	}
+	return max(version, firstVersionFor(c, layout))
+}
+
+// nextStepTime returns the date that an entry's next row will have, if that is a step which is due by now. Otherwise it returns now.
+func nextStepTime(c *lifecycle.Catalog, e *entry.Entry, layout uint32, now int64) int64 {
+	if t, _, found := c.NextTimer(e, c.Now(now)); found {
+		now = min(now, max(t.Due, c.Versions[countingVersion(c, e, layout)-1].ActivatedAt))
+	}
+	if c.AwaitsPass(layout) {
+		now = min(now, c.Migration.StartedAt)
+	}
+	return now
+}
+
 // shares are an entry's shares of the totals. A total that it does not name has none.
 type shares struct {
+	version uint32 // that counted them, or 0 for no entry
 	totals  []string
 	amounts []int64
 	failed  bool // The rules could not count it, so it has none, as in an export.
@@ -63,13 +97,28 @@ type shares struct {
 
 // count sets s to the shares of a stored entry, or of none. It leaves that entry in r.entry.
 func (r *reader) count(s *shares, stored table.Record) error {
-	if *s = (shares{amounts: s.amounts[:0]}); stored.Key == nil {
-		return nil
-	}
-	if err := r.catalog.Decode(&r.entry, stored); err != nil {
+	version, err := r.read(stored)
+	if err != nil {
 		return err
 	}
-	version := versionFor(r.catalog, stored.Layout)
+	return r.countAs(s, version)
+}
+
+// read puts an entry in r.entry, and returns the version that counts it. That is 0 if there is no entry.
+func (r *reader) read(stored table.Record) (version uint32, err error) {
+	if stored.Key == nil {
+		return 0, nil
+	} else if err := r.catalog.Decode(&r.entry, stored); err != nil {
+		return 0, err
+	}
+	return countingVersion(r.catalog, &r.entry, stored.Layout), nil
+}
+
+// countAs sets s to the shares that r.entry has under a version.
+func (r *reader) countAs(s *shares, version uint32) error {
+	if *s = (shares{version: version, amounts: s.amounts[:0]}); version == 0 {
+		return nil
+	}
 	s.totals = r.catalog.Versions[version-1].Description.Totals
 	counter := r.counters[version]
 	if counter == nil {

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -37,10 +36,11 @@ type heard struct {
 
 // rows is text for COPY.
 type rows struct {
-	history, movements []byte
-	flows              flows       // of the movements
-	hours              []time.Time // that the history falls in
-	late               bool        // they may be of an index that the position has passed
+	history, movements []block
+	size               int   // of that text
+	flows              flows // of the movements
+	hours              hours // that the history falls in
+	late               bool  // they may be of an index that the position has passed
 	err                error
 	done               chan struct{} // is closed once the rest is final
 }
@@ -58,9 +58,11 @@ type event struct {
 // A scribe turns commands into rows, on one goroutine.
 type scribe struct {
 	*reader
-	out           *rows
-	before, after shares
-	moves         []move
+	nul                nulSpelling
+	out                *rows
+	history, movements draft
+	before, after      shares
+	moves              []move
 	// These are of the row in hand.
 	head, args, reply []byte
 	dated             int64
@@ -76,6 +78,7 @@ func (s *scribe) command(h *heard) (err error) {
 		if s.reply, err = h.method.Reply.ToJSON(s.reply[:0], h.reply); err != nil || h.outcome == machine.Failed {
 			s.reply = s.reply[:0]
 		}
+		s.args, s.reply = s.nul.spell(s.args), s.nul.spell(s.reply)
 	}
 	for i := range h.images {
 		if err := s.image(h, &h.images[i]); err != nil {
@@ -91,15 +94,13 @@ func (s *scribe) image(h *heard, image *machine.Image) error {
 		return err
 	}
 	e := event{index: h.index, key: image.Key}
-	book := func(stage *machine.Stage) error {
-		e.part++
-		return s.step(e, stage)
-	}
+	book := func(stage *machine.Stage) error { return s.step(&e, stage) }
 	var err error
-	switch passes := image.Wrote && image.Before.Key != nil && s.catalog.AwaitsPass(image.Before.Layout); {
-	case passes && h.method == nil && !h.stepped: // which saves converting every entry twice
+	passes := image.Wrote && image.Before.Key != nil && s.catalog.AwaitsPass(image.Before.Layout)
+	switch {
+	case passes && h.method == nil && !h.stepped && s.after.version >= s.catalog.PassStart().Version: // which saves converting every entry twice
 		return book(&machine.Stage{Step: machine.PassStep(s.catalog, image.Key), Record: image.After})
-	case passes || h.stepped:
+	case passes || h.stepped || s.after.version < s.catalog.Active().Number: // A timer that its version lacks moves on, and is in no log.
 		err = s.settler.Steps(image, h.time, book)
 	}
 	if s.moves = s.moves[:0]; err == nil && image.Wrote {
@@ -118,32 +119,62 @@ func (s *scribe) image(h *heard, image *machine.Image) error {
 
 // reach counts the entry as it is next, and finds what has moved.
 func (s *scribe) reach(next table.Record) error {
+	version, err := s.read(next)
+	if err != nil {
+		return err
+	}
+	return s.reachAs(version)
+}
+
+// reachAs is reach for the entry that was read last, under a given version.
+func (s *scribe) reachAs(version uint32) error {
 	s.before, s.after = s.after, s.before
-	err := s.count(&s.after, next)
+	err := s.countAs(&s.after, version)
 	s.moves = appendMoves(s.moves[:0], &s.before, &s.after)
 	return err
 }
 
-// step gives every timer and job a row, and a conversion only if it moves a total.
-func (s *scribe) step(e event, stage *machine.Stage) error {
-	if err := s.reach(stage.Record); err != nil || !stage.Ran && len(s.moves) == 0 {
+// step gives every timer and job a row, and a conversion only if it moves a total. Each is counted by the version of its own time.
+// The upgrades that have waited for it follow.
+func (s *scribe) step(e *event, stage *machine.Stage) error {
+	next, err := s.read(stage.Record)
+	if err == nil {
+		err = s.reachAs(min(next, max(s.after.version, firstVersionFor(s.catalog, stage.Record.Layout))))
+	}
+	if err != nil {
 		return err
 	}
-	step, outcome := &stage.Step, machine.OK
-	if e.time, e.version, e.cause = step.Time, step.Version, causeConversion; step.Kind != entry.ConversionStep && stage.Ran {
-		e.cause = step.Name(s.catalog.Versions[step.Version-1].Description)
+	if e.part++; stage.Ran || len(s.moves) > 0 {
+		step, outcome := &stage.Step, machine.OK
+		if e.time, e.version, e.cause = step.Time, step.Version, causeConversion; step.Kind != entry.ConversionStep && stage.Ran {
+			e.cause = step.Name(s.catalog.Versions[step.Version-1].Description)
+		}
+		if len(step.Reason) > 0 {
+			outcome = machine.Failed
+		}
+		s.write(*e, nil, outcome, step.Reason, nil, nil)
 	}
-	if len(step.Reason) > 0 {
-		outcome = machine.Failed
+	_, err = s.recountTo(e, next)
+	return err
+}
+
+// recountTo takes the entry that was read last through each upgrade up to a version, and reports whether any counts it in another way.
+func (s *scribe) recountTo(e *event, version uint32) (differs bool, err error) {
+	for err == nil && s.after.version < version {
+		next := &s.catalog.Versions[s.after.version]
+		err = s.reachAs(next.Number)
+		if differs = differs || len(s.moves) > 0 || s.before.failed != s.after.failed; len(s.moves) > 0 {
+			e.time, e.part, e.version, e.cause = next.ActivatedAt, e.part+1, next.Number, causeRecount
+			s.write(*e, nil, machine.OK, nil, nil, nil)
+		}
 	}
-	s.write(e, nil, outcome, step.Reason, nil, nil)
-	return nil
+	return differs, err
 }
 
 // write adds a row of history, and a movement for each of s.moves.
 func (s *scribe) write(e event, caller []byte, outcome machine.Outcome, reason, args, reply []byte) {
 	s.begin(e)
-	b := appendTextOrNull(append(s.out.history, s.head...), caller)
+	b := appendTextOrNull(append(s.history.tail, s.head...), caller)
 	b = appendJSON(appendJSON(appendTextOrNull(appendName(b, outcome.String()), reason), args), reply)
 	if len(s.moves) == 0 {
 		b = appendNull(b)
@@ -154,10 +185,10 @@ func (s *scribe) write(e event, caller []byte, outcome machine.Outcome, reason, 
 		}
 		b = append(b, '}', '\t')
 	}
-	s.out.history = append(s.after.appendJSON(b), '\n')
+	s.history.keep(append(s.after.appendJSON(b), '\n'))
 	for _, m := range s.moves {
-		b := append(m.appendAmount(appendName(append(s.out.movements, s.head...), m.total)), '\t')
-		s.out.movements = endRow(appendJSON(appendNumber(b, m.after), args))
+		b := append(m.appendAmount(appendName(append(s.movements.tail, s.head...), m.total)), '\t')
+		s.movements.keep(endRow(appendJSON(appendNumber(b, m.after), args)))
 		s.out.flows.add(e, m)
 	}
 }
@@ -167,12 +198,18 @@ func (s *scribe) begin(e event) {
 	if e.time != s.dated || len(s.out.hours) == 0 {
 		at := timeOf(e.time)
 		s.dated, s.date = e.time, append(at.AppendFormat(s.date[:0], time.RFC3339Nano), '\t')
-		if hour := at.Truncate(time.Hour); !slices.Contains(s.out.hours, hour) {
-			s.out.hours = append(s.out.hours, hour)
-		}
+		s.out.hours.add(at)
 	}
 	b := appendNumber(appendNumber(appendNumber(append(s.head[:0], s.date...), int64(e.index)), int64(e.part)), int64(e.version))
 	s.head = appendName(appendText(b, e.key), e.cause)
+}
+
+// finish puts all that it has written in s.out.
+func (s *scribe) finish() {
+	var history, movements int
+	s.out.history, history = s.history.finish()
+	s.out.movements, movements = s.movements.finish()
+	s.out.size = history + movements
 }
 
 // chunkBytes is about a millisecond of a scribe's work.
@@ -207,16 +244,14 @@ func (c *chunk) add(h heard) {
 	c.commands = append(c.commands, h)
 }
 
-// transcribe makes a chunk's rows, and empties it.
-func (s *scribe) transcribe(c *chunk, scratch *rows) {
-	*scratch = rows{history: scratch.history[:0], movements: scratch.movements[:0]}
-	s.out = scratch
-	for i := 0; i < len(c.commands) && scratch.err == nil; i++ {
-		scratch.err = s.command(&c.commands[i])
+// transcribe makes a chunk's rows, and empties it. It returns the size of their text.
+func (s *scribe) transcribe(c *chunk) int {
+	s.out = c.out
+	for i := 0; i < len(c.commands) && s.out.err == nil; i++ {
+		s.out.err = s.command(&c.commands[i])
 	}
-	out := c.out
-	out.history, out.movements, out.hours, out.err = bytes.Clone(scratch.history), bytes.Clone(scratch.movements), scratch.hours, scratch.err
-	out.flows = scratch.flows
-	close(out.done)
+	s.finish()
+	close(s.out.done)
 	*c = chunk{commands: c.commands[:0], images: c.images[:0], bytes: c.bytes[:0]}
+	return s.out.size
 }

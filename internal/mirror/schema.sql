@@ -11,10 +11,11 @@ CREATE TABLE mirror (
     time            timestamptz,
     hash            bytea,       -- of every result up to that index
     landmarks       text,        -- where its history was overridden or restored
+    terms           text,        -- where the latest terms of its log ended
     level           integer,     -- its format level
     raised          bigint,      -- when that became 6, in Unix nanoseconds, or 0
     version         integer,
-    recounted       integer,     -- the last version that is known to count no entry in another way, or whose differences are booked
+    recounted       integer,     -- the last version whose recount is booked
     complete_before timestamptz, -- no timer, job or recount that is dated earlier has yet to run
     history_from    timestamptz,
     movements_from  timestamptz
@@ -96,12 +97,20 @@ CREATE TABLE breaks (
     kept_index    bigint NOT NULL, -- Rows after it were set aside, and those of the ledger from there through resumed_index are missing
     resumed_index bigint NOT NULL,
     resumed_time  timestamptz NOT NULL,
-    corrected     bigint NOT NULL
+    corrected     bigint NOT NULL,
+    missing_from  timestamptz      -- No row that is missing is dated earlier
 );
 
 CREATE TABLE history_lost (break integer NOT NULL, LIKE history);
 CREATE INDEX ON history_lost (index);
 CREATE INDEX ON history_lost (key);
+
+-- A publication forbids updates and deletes on a table that has no key, unless it has this. Each partition gets it too.
+ALTER TABLE mirror REPLICA IDENTITY FULL;
+ALTER TABLE mirror_entries REPLICA IDENTITY FULL;
+ALTER TABLE history REPLICA IDENTITY FULL;
+ALTER TABLE movements REPLICA IDENTITY FULL;
+ALTER TABLE history_lost REPLICA IDENTITY FULL;
 
 -- PostgreSQL stores JSON whose strings hold a NUL, but takes none of it apart. This puts U+FFFD in its place.
 CREATE FUNCTION legible(value json) RETURNS json LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN

@@ -6,14 +6,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // This file decides from which snapshot an attempt replays, and whether the log leads on from the database's position.
@@ -26,9 +26,18 @@ type position struct {
 	time      time.Time
 	hash      [16]byte
 	landmarks string // see parting.go
+	terms     terms
 	vintage
-	recounted uint32 // the last version whose recount is booked
-	entries   mark   // how far those have got
+	recounted      uint32 // the last version whose recount is booked
+	completeBefore time.Time
+	entries        mark // how far those have got
+	former         bool // release 1.5.0 wrote it
+}
+
+// miscounts reports whether the database's sums may have an entry that is counted by another version than countingVersion gives.
+// Release 1.5.0 counted one by the active version even while it had earlier steps to run.
+func (p *position) miscounts(c *lifecycle.Catalog) bool {
+	return p.former && p.recounted > 1 && int(p.recounted) <= len(c.Versions) && p.completeBefore.Before(timeOf(c.Versions[p.recounted-1].ActivatedAt))
 }
 
 // A line is one history of one cluster.
@@ -41,12 +50,18 @@ func lineOf(h archive.Head) line { return line{h.Cluster, h.History, h.Era} }
 
 func (l line) is(other line) bool { return l.cluster == other.cluster && l.history == other.history }
 
+const positionSQL = `SELECT origin, cluster, history, era, m.index, m.time, hash, landmarks, terms::json, level, raised, recounted, complete_before,
+	coalesce(e.index, -1), coalesce(e.time, m.time), format <> $1 FROM mirror m, mirror_entries e WHERE origin IS NOT NULL`
+
 func readPosition(ctx context.Context, q querier) (p position, err error) {
 	var hash []byte
-	err = q.QueryRow(ctx, `SELECT origin, cluster, history, era, m.index, m.time, hash, landmarks, level, raised, recounted, coalesce(e.index, -1) FROM mirror m, mirror_entries e WHERE origin IS NOT NULL`).
-		Scan(&p.origin, &p.cluster, &p.history, &p.era, &p.index, &p.time, &hash, &p.landmarks, &p.level, &p.raised, &p.recounted, &p.entries.index)
+	var filed time.Time
+	err = q.QueryRow(ctx, positionSQL, format).Scan(&p.origin, &p.cluster, &p.history, &p.era, &p.index, &p.time, &hash, &p.landmarks, &p.terms,
+		&p.level, &p.raised, &p.recounted, &p.completeBefore, &p.entries.index, &filed, &p.former)
 	if copy(p.hash[:], hash); errors.Is(err, pgx.ErrNoRows) {
 		return position{entries: unloaded}, nil
+	} else if p.entries != unloaded {
+		p.entries.time = filed.UnixNano()
 	}
 	return p, err
 }
@@ -66,42 +81,6 @@ var (
 	errNoSnapshot = errors.New("the archive has no snapshot yet that can be used")
 )
 
-// detours is what earlier attempts have found out about one line's archive.
-type detours struct {
-	line    line
-	parted  *position // from which the log does not lead on
-	spoilt  []string  // snapshots that cannot be loaded
-	suspect uint64    // the segment that could not be run last time
-	// No snapshot leads past a flaw unless it starts from this segment or a later one, and has at least this index.
-	segment, index uint64
-}
-
-// note takes the error with which a replay has stopped, and reports whether the next attempt will take another way.
-// A segment that is missing or damaged gets a second try, since the store may be at fault.
-func (d *detours) note(s *start, err error) (learnt bool) {
-	flaw, flawed := errors.AsType[*archive.Flaw](err)
-	was, at := *d, s.state.Segment()
-	switch {
-	case errors.Is(err, errParted):
-		d.parted = &s.from
-		return true
-	case flawed && flaw.Kind == archive.Gap:
-		d.segment, d.index = at, s.state.Index()+1
-	case !flawed && !errors.Is(err, node.ErrDiffers):
-	case at == d.suspect:
-		d.segment = at + 1
-	default:
-		d.suspect = at
-	}
-	return d.segment > was.segment
-}
-
-// usable leaves out the snapshots that are spoilt, and those before a flaw once there is one beyond it.
-func (d *detours) usable(all []archive.Snapshot) []archive.Snapshot {
-	sound := slices.DeleteFunc(all, func(s archive.Snapshot) bool { return slices.Contains(d.spoilt, s.Name()) })
-	return sound[max(slices.IndexFunc(sound, func(s archive.Snapshot) bool { return s.Segment >= d.segment && s.Index >= d.index }), 0):]
-}
-
 func (s *service) findStart(ctx context.Context, a *archive.Archive, q querier, from position) (*start, error) {
 	head, snapshots, err := a.Survey(ctx)
 	if err != nil {
@@ -109,15 +88,13 @@ func (s *service) findStart(ctx context.Context, a *archive.Archive, q querier, 
 	} else if len(snapshots) == 0 {
 		return nil, errNoSnapshot
 	}
-	if !s.detours.line.is(lineOf(head)) {
-		s.detours = detours{line: lineOf(head)}
-	}
+	s.detours.keepFor(lineOf(head), from)
 	if snapshots = s.detours.usable(snapshots); len(snapshots) == 0 {
 		s.detours.spoilt = nil
 		return nil, errNoSnapshot
 	}
 	begin := &start{head: head, from: from, kept: neverParted}
-	chosen := begin.choose(snapshots, s.Since, s.detours.parted != nil && *s.detours.parted == from)
+	chosen := begin.choose(snapshots, s.Since, s.detours.parted)
 	if begin.state, err = a.LoadSnapshot(ctx, chosen); err != nil {
 		if flaw, flawed := errors.AsType[*archive.Flaw](err); flawed && flaw.Kind != archive.Unsigned {
 			s.detours.spoilt = append(s.detours.spoilt, chosen.Name())
@@ -167,11 +144,12 @@ func (b *start) findParting(word *uint64) (err error) {
 	if b.rebase != causeRestore || b.from.is(lineOf(b.head)) {
 		return nil
 	}
-	b.kept, err = parting(b.from.landmarks, landmarksOf(b.state.Machine()))
-	if !b.showsParting() {
+	var doubt string
+	if b.kept, doubt, err = b.parting(); doubt != "" {
 		if word == nil {
-			return refuse("the archive begins at index %d of another history than the mirror's, and does not say where they part, since release 1.4.0 or an earlier one may have restored it unrecorded. "+
-				"Nothing was changed. Pass --kept-through with the last index that the restore or the override kept, or the lowest if there were several", b.state.Index())
+			return refuse("the archive begins at index %d of another history than the mirror's, and does not say where they part, since %s. "+
+				"Nothing was changed. Pass --kept-through with the last index that the restore or the override kept, "+
+				"or the lowest if there were several", b.state.Index(), doubt)
 		}
 		b.kept = min(b.kept, *word)
 	}
@@ -181,10 +159,21 @@ func (b *start) findParting(word *uint64) (err error) {
 	return err
 }
 
-// showsParting reports whether the state is sure to have the landmark at which it left the mirror's history.
-func (b *start) showsParting() bool {
+// parting returns the last index that the state shares with the mirror's history. If it gives a doubt, that may be an earlier one.
+func (b *start) parting() (kept uint64, doubt string, err error) {
 	m, sameCluster := b.state.Machine(), b.head.Cluster == b.from.cluster
-	return b.from.hasAllLandmarksTo(vintageOf(m), sameCluster) && (sameCluster || m.NotesRestore(b.head.Cluster))
+	kept, overridden, err := parting(b.from.landmarks, landmarksOf(m))
+	if !b.from.hasAllLandmarksTo(vintageOf(m), sameCluster) || !sameCluster && !m.NotesRestore(b.head.Cluster) {
+		return kept, "an earlier release may have restored it unrecorded, or wrote the mirror's position", err
+	} else if !overridden {
+		return kept, "", err
+	}
+	if theirs := b.state.WritersHistory(); sameCluster && consensus.EraOf(theirs.Began) >= consensus.EraOf(b.state.Position().Term) {
+		if index, known := b.from.terms.keptBy(theirs); known {
+			return min(kept, index), "", err
+		}
+	}
+	return kept, "the override may have kept commands that were never final, in place of some that the mirror has", err
 }
 
 func (b *start) origin() string {

@@ -3,7 +3,6 @@ package mirror
 import (
 	"bytes"
 	"encoding/hex"
-	"io"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +16,14 @@ const hexPrefix = `\x`
 // isText reports whether a key is stored as it is. Any other is stored as \x and its bytes in hex, so no two keys are stored alike.
 func isText(key []byte) bool {
 	return utf8.Valid(key) && bytes.IndexByte(key, 0) < 0 && !bytes.HasPrefix(key, []byte(hexPrefix))
+}
+
+// storedText returns a key as the tables have it.
+func storedText(key []byte) string {
+	if isText(key) {
+		return string(key)
+	}
+	return hexPrefix + hex.EncodeToString(key)
 }
 
 func appendText(dst, text []byte) []byte {
@@ -53,6 +60,25 @@ func appendJSON(dst, text []byte) []byte {
 	}
 }
 
+// A nulSpelling says how a NUL is written in JSON. An index that takes a document apart refuses any that has the exact spelling,
+// so one caller could hold the mirror up. The other reads as U+FFFD, and can be undone, since nothing else is escaped in capitals.
+type nulSpelling bool
+
+const exactNul, legibleNul nulSpelling = false, true
+
+// The first pair of each keeps an escaped backslash from beginning an escape.
+var (
+	toLegibleNul = strings.NewReplacer(`\\`, `\\`, `\u0000`, `\uFFFD`)
+	toExactNul   = strings.NewReplacer(`\\`, `\\`, `\uFFFD`, `\u0000`)
+)
+
+func (n nulSpelling) spell(json []byte) []byte {
+	if n == exactNul || !bytes.Contains(json, []byte(`\u0000`)) {
+		return json
+	}
+	return []byte(toLegibleNul.Replace(string(json)))
+}
+
 // appendName is for what the rules declare, and our own words. Neither needs an escape.
 func appendName(dst []byte, name string) []byte { return append(append(dst, name...), '\t') }
 
@@ -67,15 +93,6 @@ func endRow(dst []byte) []byte {
 
 // timeOf cuts a logged time down to PostgreSQL's microseconds. Rounding could move it to another day.
 func timeOf(logged int64) time.Time { return time.Unix(0, logged).UTC().Truncate(time.Microsecond) }
-
-// joined reads some texts in turn.
-func joined(texts [][]byte) io.Reader {
-	readers := make([]io.Reader, len(texts))
-	for i, text := range texts {
-		readers[i] = bytes.NewReader(text)
-	}
-	return io.MultiReader(readers...)
-}
 
 // literal quotes a string for SQL.
 func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }

@@ -18,14 +18,15 @@ import (
 const longestName, mostColumns = 63, 1500
 
 // syncVersions makes the table of versions the catalog's, and gives views to those that the mirror may have rows of.
-func syncVersions(ctx context.Context, tx pgx.Tx, c *lifecycle.Catalog) error {
+// Each version has a transaction of its own, since there may be more views than one can lock. It can also make anew the views that there are.
+func syncVersions(ctx context.Context, session *pgx.Conn, c *lifecycle.Catalog, anew bool) error {
 	type stored struct {
 		Number uint32
 		Module string
 		First  uint64
 		Views  []string
 	}
-	found, _ := tx.Query(ctx, `SELECT number, module, first_index, views FROM versions ORDER BY 1`)
+	found, _ := session.Query(ctx, `SELECT number, module, first_index, views FROM versions ORDER BY 1`)
 	kept, err := pgx.CollectRows(found, pgx.RowToStructByPos[stored])
 	if err != nil {
 		return err
@@ -33,28 +34,30 @@ func syncVersions(ctx context.Context, tx pgx.Tx, c *lifecycle.Catalog) error {
 	if parts := slices.IndexFunc(kept, func(s stored) bool {
 		return int(s.Number) > len(c.Versions) || s.Module != c.Versions[s.Number-1].Module.String() || s.First != c.Versions[s.Number-1].First
 	}); parts >= 0 { // A restore has undone these, and their numbers will be used again.
-		for _, lost := range kept[parts:] {
-			if err := forgetVersion(ctx, tx, lost.Number, lost.Views); err != nil {
+		for _, lost := range slices.Backward(kept[parts:]) {
+			if err := pgx.BeginFunc(ctx, session, func(tx pgx.Tx) error { return forgetVersion(ctx, tx, lost.Number, lost.Views) }); err != nil {
 				return err
 			}
 		}
 		kept = kept[:parts]
 	}
-	for i := range c.Versions {
-		v := &c.Versions[i]
-		if i >= len(kept) {
-			if err := addVersion(ctx, tx, c, v); err != nil {
+	for i := 0; i < len(c.Versions) && err == nil; i++ {
+		v, isNew := &c.Versions[i], i >= len(kept)
+		hasViews := !isNew && kept[i].Views != nil
+		inUse := v == c.Active() || v.Number == versionFor(c, c.Stamp-1) || isNew && len(kept) > 0
+		if wantsViews := inUse && !hasViews || anew && hasViews; isNew || wantsViews {
+			err = pgx.BeginFunc(ctx, session, func(tx pgx.Tx) (err error) {
+				if isNew {
+					err = addVersion(ctx, tx, c, v)
+				}
+				if wantsViews && err == nil {
+					err = addViews(ctx, tx, v, hasViews)
+				}
 				return err
-			}
-		}
-		inUse := v == c.Active() || v.Number == versionFor(c, c.Stamp-1) || i >= len(kept) && len(kept) > 0
-		if inUse && (i >= len(kept) || kept[i].Views == nil) {
-			if err := addViews(ctx, tx, v); err != nil {
-				return err
-			}
+			})
 		}
 	}
-	return nil
+	return err
 }
 
 func addVersion(ctx context.Context, tx pgx.Tx, c *lifecycle.Catalog, v *lifecycle.Version) error {
@@ -65,7 +68,7 @@ func addVersion(ctx context.Context, tx pgx.Tx, c *lifecycle.Catalog, v *lifecyc
 		}
 	}
 	totals := append([]string{}, v.Description.Totals...)
-	_, err := tx.Exec(ctx, `INSERT INTO versions VALUES ($1, $2, $3, $4, $5, $6, $7)`,
+	_, err := tx.Exec(ctx, `INSERT INTO versions (number, label, module, first_index, activated_at, layouts, totals) VALUES ($1, $2, $3, $4, $5, $6, $7)`,
 		v.Number, v.Description.Label, v.Module.String(), v.First, timeOf(v.ActivatedAt), layouts, totals)
 	if err == nil {
 		_, err = tx.Exec(ctx, `INSERT INTO totals SELECT unnest($1::text[]), 0 ON CONFLICT DO NOTHING`, totals)
@@ -91,8 +94,8 @@ func forgetVersion(ctx context.Context, tx pgx.Tx, number uint32, views []string
 	return err
 }
 
-func addViews(ctx context.Context, tx pgx.Tx, v *lifecycle.Version) error {
-	views := viewsOf(v.Number, v.Description)
+func addViews(ctx context.Context, tx pgx.Tx, v *lifecycle.Version, replace bool) error {
+	views := viewsOf(v.Number, v.Description, replace)
 	if _, err := tx.Exec(ctx, views.sql.String()); err != nil {
 		return err
 	}
@@ -119,24 +122,35 @@ func (n *names) give(wanted string) string {
 // views is the SQL that makes one version's.
 type views struct {
 	version uint32
+	create  string
 	names   names
 	sql     strings.Builder
 }
 
-func viewsOf(version uint32, d *schema.Description) *views {
-	v := &views{version: version}
+func viewsOf(version uint32, d *schema.Description, replace bool) *views {
+	v := &views{version: version, create: "CREATE VIEW"}
+	if replace {
+		v.create = "CREATE OR REPLACE VIEW"
+	}
 	for i, t := range d.Tables {
 		v.addTable(t, i == 0)
 	}
 	for _, m := range d.Methods {
 		if !m.ReadOnly {
 			c := own("time", "index", "key", "caller", "outcome", "reason", "moved", "after")
-			c.addFields("args_", m.Args, "legible(args)")
-			c.addFields("reply_", m.Reply, "legible(reply)")
-			v.add("calls_"+m.Name, c, fmt.Sprintf("history WHERE version = %d AND cause = %s", version, literal(m.Name)))
+			ours := fmt.Sprintf("version = %d AND cause = %s", version, literal(m.Name))
+			c.addFields("args_", m.Args, legibleIf(ours, "args"))
+			c.addFields("reply_", m.Reply, legibleIf(ours, "reply"))
+			v.add("calls_"+m.Name, c, "history WHERE "+ours)
 		}
 	}
 	return v
+}
+
+// legibleIf gives a column's JSON only for a view's own rows. PostgreSQL may try a reader's condition before the view's,
+// and must then not cast a field of another row, which may have another type.
+func legibleIf(condition, column string) string {
+	return fmt.Sprintf("CASE WHEN %s THEN legible(%s) END", condition, column)
 }
 
 // addTable gives a table a view, and so each list in its rows.
@@ -145,7 +159,8 @@ func (v *views) addTable(t schema.Table, isRecord bool) {
 	if isRecord {
 		path = []string{"record"}
 	}
-	where := fmt.Sprintf(" WHERE version IN (SELECT number FROM versions WHERE layouts ->> %s = '%d')", literal(t.Name), t.Layout)
+	ours := fmt.Sprintf("version = ANY (ARRAY(SELECT number FROM versions WHERE layouts ->> %s = '%d'))", literal(t.Name), t.Layout)
+	where, entry := " WHERE "+ours, legibleIf(ours, "entry")
 	addList := func(name string, item *schema.Type, path []string) {
 		c := own("key", "position")
 		if item.Kind == schema.Struct {
@@ -153,8 +168,7 @@ func (v *views) addTable(t schema.Table, isRecord bool) {
 		} else {
 			c.add("value", item, "item")
 		}
-		// The case keeps a row of another layout from being taken for a list, in whatever order the conditions are tried.
-		list := "legible(entry) #> " + pathOf(path...)
+		list := entry + " #> " + pathOf(path...)
 		v.add(name, c, fmt.Sprintf("entries, json_array_elements(CASE json_typeof(%[1]s) WHEN 'array' THEN %[1]s END) WITH ORDINALITY AS items (item, position)%s", list, where))
 	}
 	if t.Parent != "" {
@@ -162,7 +176,7 @@ func (v *views) addTable(t schema.Table, isRecord bool) {
 		return
 	}
 	c := own("key")
-	c.addFields("", t.Row, "legible(entry)", path...)
+	c.addFields("", t.Row, entry, path...)
 	v.add("rows_"+t.Name, c, fmt.Sprintf("entries%s AND json_typeof(legible(entry) #> %s) = 'object'", where, pathOf(path...)))
 	for _, f := range t.Row.Fields {
 		if f.Type.Elem != nil {
@@ -172,7 +186,7 @@ func (v *views) addTable(t schema.Table, isRecord bool) {
 }
 
 func (v *views) add(name string, c *columns, from string) {
-	fmt.Fprintf(&v.sql, "CREATE VIEW %s AS SELECT %s FROM %s;\n", quoted(v.names.give(fmt.Sprintf("v%d_%s", v.version, name))), strings.Join(c.sql, ", "), from)
+	fmt.Fprintf(&v.sql, "%s %s AS SELECT %s FROM %s;\n", v.create, quoted(v.names.give(fmt.Sprintf("v%d_%s", v.version, name))), strings.Join(c.sql, ", "), from)
 }
 
 type columns struct {

@@ -27,6 +27,10 @@ var ErrDiffers = errors.New("the results here differ from those of the cluster")
 // Replay is a copy of the state outside any cluster: a snapshot, and whatever log has been run on it since.
 // Backups are verified, and survivors salvaged, archives kept and new clusters restored, all with one of these.
 type Replay struct {
+	// AfterTurn, if it is set, may ask anything of the state after each few batches that Run has run, and wherever a term ends.
+	AfterTurn func() error
+
+	history  consensus.PackedHistory
 	machine  *machine.Machine
 	programs *programs
 	at       consensus.Position
@@ -58,7 +62,7 @@ func OpenReplay(snapshot io.Reader) (*Replay, error) {
 	if err != nil {
 		return nil, fmt.Errorf("this is not a sound backup: %w", err)
 	}
-	r := &Replay{programs: newPrograms(), at: meta.Position, sealed: meta.Index}
+	r := &Replay{programs: newPrograms(), at: meta.Position, sealed: meta.Index, history: meta.History}
 	if r.machine, err = machine.Restore(state, machine.Options{Loader: r.programs, Workers: workers(), Yield: yieldCore, TraceSteps: 1, RecallBytes: recallBytes()}); err != nil {
 		r.programs.Keep(nil)
 		return nil, fmt.Errorf("the backup cannot be loaded: %w", err)
@@ -78,6 +82,9 @@ func (r *Replay) Machine() *machine.Machine { return r.machine }
 
 // Position returns the last batch that the state holds whole.
 func (r *Replay) Position() consensus.Position { return r.at }
+
+// WritersHistory returns that of the replica from which the snapshot comes. It is zero if the snapshot does not say.
+func (r *Replay) WritersHistory() consensus.History { return r.history.Unpack() }
 
 // Index returns that of the last command in the state.
 func (r *Replay) Index() uint64 { return r.machine.Index() }
@@ -106,11 +113,13 @@ type Emit func(command []byte, receipt *machine.Receipt)
 func (r *Replay) Run(batches []consensus.Batch, until Until, emit Emit) (reached bool, err error) {
 	for len(batches) > 0 && !reached && err == nil {
 		n, bytes := 0, 0
-		for ; n < min(len(batches), turnBatches) && bytes < turnBytes; n++ {
+		for ; n < min(len(batches), turnBatches) && bytes < turnBytes && batches[n].Term == batches[0].Term; n++ {
 			bytes += len(batches[n].Data)
 		}
 		n, reached, err = r.turn(batches[:n], until, emit)
-		batches = batches[n:]
+		if batches = batches[n:]; err == nil && r.AfterTurn != nil {
+			err = r.AfterTurn()
+		}
 	}
 	return reached || r.Index() == until.Index, err
 }
@@ -252,6 +261,10 @@ func (r *Replay) WriteBackupFor(w io.Writer, archive string) error {
 	state, meta := r.machine.Snapshot(), r.meta()
 	defer state.Close()
 	meta.Archive = archive
+	// A mirror reads there what an override has kept. The marks are left out, since they differ between replicas.
+	if h := r.WritersHistory(); archive != "" && consensus.EraOf(h.Began) == consensus.EraOf(r.at.Term) {
+		meta.History = consensus.History{Began: h.Began, Kept: h.Kept}.Pack()
+	}
 	return storage.WriteSnapshotFile(w, meta, state)
 }
 

@@ -17,4 +17,4 @@ A model that did not write that argument checked it, and did not pass it. The mi
 So no unrecorded restore lies between two states with the same raise, or of a ledger that began at level 6. The mirror keeps its position's level and raise, and asks after any other restore. It also asks after an override if its own position is below level 5, which had the same hole.
 The price is one `--kept-through` for a restore from before the raise, which this release alone may have made.
 
-**Tests.** `late-archive.txtar`, `override-late-archive.txtar`, `restore-by-1.4.0.txtar`, `TestWhereHistoriesPart`, `TestARestoreBy140BeforeAnotherLeavesNoLostRows` and `TestLandmarksAreTrustedOnlyWhereNoneCanBeMissing`.
+**Tests.** `late-archive.txtar`, `override-late-archive.txtar`, `kept-through.txtar`, `TestWhereHistoriesPart` and `TestLandmarksAreTrustedOnlyWhereNoneCanBeMissing`.

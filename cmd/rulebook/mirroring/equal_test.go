@@ -61,6 +61,7 @@ func readExport(path string, summary []byte) (*export, error) {
 		if layouts := bytes.LastIndex(rest, []byte(`,"layouts":`)); layouts >= 0 { // which the mirror has in its table of versions
 			rest = append(rest[:layouts], '}')
 		}
+		rest = bytes.Replace(rest, []byte(`,"provisional":true}`), []byte("}"), 1) // The mirror comes to the same, once the steps have run.
 		e.entries[name.Key] = sha256.Sum256(append([]byte(`{"record":`), rest...))
 	}
 	return e, lines.Err()
@@ -76,7 +77,11 @@ var flaws = map[string]string{
 		GROUP BY key, index, cause, total HAVING sum(moved) <> 0`,
 	"the flows and the movements differ": `SELECT cause FROM (SELECT date_trunc('minute', time), total, cause, sum(moved), count(*) FROM movements GROUP BY 1, 2, 3
 		EXCEPT TABLE flows) AS sums`,
-	"a transfer makes or loses money": `SELECT index::text FROM movements WHERE cause IN ('give', 'transfer') GROUP BY index, total HAVING sum(moved) <> 0`,
+	"a key's rows are dated out of the log's order": `SELECT key FROM (SELECT key, time, lag(time) OVER (PARTITION BY key ORDER BY index, part) FROM history) AS h
+		WHERE lag > time`,
+	"a statement does not add up": `SELECT key FROM (SELECT key, total, after, sum(moved) OVER (PARTITION BY key, total ORDER BY time, index, part) FROM movements) AS m
+		LEFT JOIN carried USING (key, total) WHERE key <> '' AND sum + coalesce(amount, 0) <> after`,
+	"a transfer makes or loses money": `SELECT index::text FROM movements WHERE cause IN ('give', 'transfer') AND total = 'money' GROUP BY index, total HAVING sum(moved) <> 0`,
 }
 
 // sums are the ways to add up the totals.

@@ -21,24 +21,19 @@ func TestMirrorScripts(t *testing.T) {
 	run(t, testscript.Params{Dir: "testdata/scripts"})
 }
 
-func TestARestoreBy140BeforeAnotherLeavesNoLostRows(t *testing.T) {
-	if t.Parallel(); !story.HasHistory() {
-		t.Skip("this copy of the source lacks release 1.4.0")
-	}
-	run(t, testscript.Params{Files: []string{"testdata/two-restores.txtar"}})
-}
-
 type serverKey struct{}
 
 // run gives each script a server on $P9, and these variables:
 //
 //	$RULEBOOK_MIRROR   its database, with the password
 //	$ADMIN             the same, as its superuser
-//	$PURSES            some rules
+//	$PURSES, $STORM    some rules
 func run(t *testing.T, params testscript.Params) {
-	params.Cmds = map[string]func(*testscript.TestScript, bool, []string){"postgres": postgres, "sql": sql, "await-sql": awaitSQL, "mirrored": mirrored, "prints": prints}
+	params.Cmds = map[string]func(*testscript.TestScript, bool, []string){
+		"postgres": postgres, "split": split, "sql": sql, "await-sql": awaitSQL, "mirrored": mirrored, "prints": prints, "search": search,
+	}
 	params.Setup = func(env *testscript.Env) error {
-		s, err := newServer(env.Getenv("P9"), "fsync=off")
+		s, err := newServer(env.Getenv("P9"), "fsync=off", "wal_level=logical")
 		if err != nil {
 			return err
 		}
@@ -49,18 +44,17 @@ func run(t *testing.T, params testscript.Params) {
 		env.Setenv("PATH", env.Getenv("PATH")+string(os.PathListSeparator)+s.bin)
 		env.Setenv("PGCLIENTENCODING", "UTF8")
 		env.Setenv("PURSES", filepath.Join(env.Getenv("ROOT"), "cmd/rulebook/mirroring/testdata/purses"))
+		env.Setenv("STORM", filepath.Join(env.Getenv("ROOT"), "cmd/rulebook/mirroring/testdata/storm"))
 		return nil
 	}
 	story.Run(t, params)
 }
 
-// postgres crash, or postgres start
+// postgres crash, start, save or go-back
 func postgres(ts *testscript.TestScript, _ bool, args []string) {
-	if s := ts.Value(serverKey{}).(*server); args[0] == "crash" {
-		s.crash()
-	} else {
-		ts.Check(s.start())
-	}
+	s := ts.Value(serverKey{}).(*server)
+	crash := func() error { s.crash(); return nil }
+	ts.Check(map[string]func() error{"crash": crash, "start": s.start, "save": s.save, "go-back": s.goBack}[args[0]]())
 }
 
 // sql STATEMENTS... prints their rows, with | between the columns.

@@ -122,6 +122,22 @@ func (s *server) crash() {
 	}
 }
 
+// save takes a copy of the data, in a crash.
+func (s *server) save() error { return s.whileDown("rm -rf saved && cp -a data saved") }
+
+// goBack is a restore of that copy, or a failover to a standby that had got no further.
+func (s *server) goBack() error { return s.whileDown("rm -rf data && mv saved data") }
+
+func (s *server) whileDown(script string) error {
+	s.crash()
+	cmd := exec.Command("sh", "-c", script)
+	cmd.Dir = s.dir
+	if text, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, text)
+	}
+	return s.start()
+}
+
 func (s *server) close() {
 	s.crash()
 	os.RemoveAll(s.dir)

@@ -59,7 +59,7 @@ func (n *Node) resumeFromSnapshot() {
 	if n.snapshot.Index <= n.hard.Commit || n.Holds(n.snapshot.Position) {
 		return
 	}
-	if h := n.snapshot.History.unpack(); EraOf(h.Began) > EraOf(n.history.Began) {
+	if h := n.snapshot.History.Unpack(); EraOf(h.Began) > EraOf(n.history.Began) {
 		if !n.join(h, n.log.position(n.hard.Commit)) {
 			return
 		}

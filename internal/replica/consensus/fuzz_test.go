@@ -15,7 +15,7 @@ func FuzzRollsAndHistory(f *testing.F) {
 			if again, rest, ok := ParseHistory(h.Append(nil)); !ok || len(rest) > 0 || !reflect.DeepEqual(again, h) {
 				t.Fatalf("%+v came back as %+v", h, again)
 			}
-			h.Pack().unpack().Keeps(Position{h.Began, 1})
+			h.Pack().Unpack().Keeps(Position{h.Began, 1})
 		}
 		packed, _, _ := ParseRolls(input)
 		if again, _, ok := ParseRolls(AppendRolls(nil, packed)); !ok || !slices.Equal(again, packed) {

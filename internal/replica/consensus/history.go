@@ -172,8 +172,8 @@ func (h History) Pack() PackedHistory {
 	return PackedHistory(hex.EncodeToString(h.Append(nil)))
 }
 
-// unpack takes malformed text for a new cluster's history, which claims nothing.
-func (p PackedHistory) unpack() History {
+// Unpack takes malformed text for a new cluster's history, which claims nothing.
+func (p PackedHistory) Unpack() History {
 	encoded, _ := hex.DecodeString(string(p))
 	if h, _, ok := ParseHistory(encoded); ok {
 		return h
@@ -283,7 +283,7 @@ func (n *Node) mayHaveMajority() bool {
 // Meet is rule 3 for a voter to which no leader speaks, since the cluster does not count it as a member.
 // It takes the history of a voter that serves.
 func (n *Node) Meet(packed PackedHistory) {
-	h := packed.unpack()
+	h := packed.Unpack()
 	contradicts := Twins(n.history, h) || !h.Keeps(n.lastFinal()) && !n.history.follows(h)
 	if n.parted == nil && contradicts && !n.provenMajorityIn(EraOf(n.hard.Term)) {
 		n.parted = &h
@@ -316,7 +316,7 @@ func (l *lineage) checkKept(p Position) bool {
 
 // setWriter takes the snapshot's marks too, since the log may have been lost with its own.
 func (l *lineage) setWriter(packed PackedHistory) {
-	l.writer = packed.unpack()
+	l.writer = packed.Unpack()
 	l.history = l.history.with(l.writer.Marks...)
 }
 

@@ -25,7 +25,7 @@ func voterOn(saved Saved) Config {
 
 func TestMarksSurviveTheirEncoding(t *testing.T) {
 	h, _ := twinsAfter(0)
-	if got := h.Pack().unpack(); !reflect.DeepEqual(got, h) {
+	if got := h.Pack().Unpack(); !reflect.DeepEqual(got, h) {
 		t.Errorf("%v came back as %v", h, got)
 	}
 }
