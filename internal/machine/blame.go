@@ -65,7 +65,7 @@ func (m *Machine) remember(by outcomes.Party, e *execution) {
 // watchUnproven may come to a verdict. The call that is one too many is the last under its version, just as an activating command is.
 func (m *Machine) watchUnproven(o *order, e *execution) error {
 	v, p, roster := m.catalog.Active(), m.counts.Probation, m.counts.Roster
-	writes := p.Writes
+	writes, rooms := p.Writes, p.Rooms
 	if len(e.log) > 0 && countSteps(e.log) > 0 {
 		m.noteWrites(outcomes.Steps, e)
 	}
@@ -75,9 +75,9 @@ func (m *Machine) watchUnproven(o *order, e *execution) error {
 	by := m.partyOf(e)
 	if v.Probation.Verdict == protocol.ProbationRunning && p.Hears(by, v.Probation.Terms) {
 		before, method, tally := *p, p.Methods[e.position], m.tally
-		before.Writes = writes
+		before.Writes, before.Rooms = writes, rooms
 		if err := m.hear(by, o, e); err != nil {
-			*p, p.Methods[e.position], m.tally, m.counts.Roster = before, method, tally, roster
+			*p, p.Methods[e.position], m.tally, m.counts.Roster, m.writers = before, method, tally, roster, outcomes.Index{}
 			return err
 		}
 		if m.catalog.Active().Number != v.Number {
@@ -93,12 +93,12 @@ func (m *Machine) watchUnproven(o *order, e *execution) error {
 }
 
 func (m *Machine) noteWrites(by outcomes.Party, e *execution) {
-	if len(m.counts.Probation.Writes) == outcomes.MostWrites {
+	if !m.counts.Probation.Notes(by) {
 		return // before it reads the keys, which another core has
 	}
 	for i := range e.accesses {
 		if a := &e.accesses[i]; a.Wrote() {
-			m.counts.Probation.NoteWrite(table.Hash(a.Key(), m.seed).Lo, by)
+			m.counts.Probation.NoteWrite(table.Hash(a.Key(), m.seed).Lo, by, &m.writers)
 		}
 	}
 }
@@ -165,7 +165,7 @@ func (m *Machine) examine(by outcomes.Party, o *order, e *execution) (outcomes.F
 	for i := range e.accesses {
 		keys[i] = table.Hash(e.accesses[i].Key(), m.seed).Lo
 	}
-	source, found, written := m.counts.Probation.Source(by, keys)
+	source, found, written := m.counts.Probation.Source(by, keys, &m.writers)
 	unexcused := found && m.Catalog().ProvenReferee() == nil
 	return outcomes.Failure{Source: source, Counts: found && written || unexcused, Unexcused: unexcused}, nil
 }
@@ -197,6 +197,12 @@ func encodeCounts(e *codec.Encoder, c *outcomes.Counts, level int) {
 		for _, w := range p.Writes {
 			e.Uint64(uint64(w))
 		}
+		if release.WritesHaveRooms.At(level) {
+			e.Flag(p.Rooms.Apart)
+			for _, taken := range p.Rooms.Taken {
+				e.Uint32(taken)
+			}
+		}
 	}
 	c.EachNumber(func(n *uint32) { e.Uint32(*n) })
 }
@@ -214,6 +220,12 @@ func decodeCounts(d *codec.Decoder, level, methods int) (c outcomes.Counts) {
 			p.Writes = append(p.Writes, outcomes.Write(d.Uint64()))
 		}
 		d.Require(len(p.Writes) <= outcomes.MostWrites)
+		if release.WritesHaveRooms.At(level) {
+			p.Rooms.Apart = d.Flag()
+			for i := range p.Rooms.Taken {
+				p.Rooms.Taken[i] = d.Uint32()
+			}
+		}
 		c.Probation = p
 	}
 	c.EachNumber(func(n *uint32) { *n = d.Uint32() })

@@ -19,13 +19,3 @@ func TestAValueStoredBeforeAnUpgradeRollsNoSoundRulesBack(t *testing.T) {
 		}
 	}
 }
-
-func TestAFloodOfWritesShieldsNoRulesThatSpoilRows(t *testing.T) {
-	if known.Bug(t, "came to: running inconclusive") {
-		return
-	}
-	l := startTill(t, release.Highest)
-	if l.play("gy/x pays 4000, upgrade s1, x pays 66000, gy joins 1, gy pays 500"); l.Catalog().Active().Restores != 1 {
-		t.Errorf("rules that spoil a trusted caller's row came to: %s", l.trail())
-	}
-}

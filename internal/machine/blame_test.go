@@ -227,10 +227,14 @@ func TestAnInconclusiveProbationPausesNoSweep(t *testing.T) {
 func TestAProbationTakesBoundedMemory(t *testing.T) {
 	l := startTill(t, release.Highest)
 	l.upgrade("d1", protocol.Terms{Window: 1_000_000, Allowed: 100})
-	l.play("c* pays 70000")
+	l.play("c* pays 300000")
 	var e codec.Encoder
-	if encodeCounts(&e, &l.counts, release.Highest); len(e) > 11*outcomes.MostWrites || len(l.counts.Probation.Writes) != outcomes.MostWrites {
-		t.Errorf("the counts take %d bytes, with %d writes", len(e), len(l.counts.Probation.Writes))
+	encodeCounts(&e, &l.counts, release.Highest)
+	if noted := len(l.counts.Probation.Writes); noted != 15<<14 || len(e) > 11*noted {
+		t.Errorf("the counts take %d bytes, with %d writes", len(e), noted)
+	}
+	if l.play("c* pays 300000"); len(l.counts.Probation.Writes) != 15<<14 {
+		t.Errorf("the same writes again have left %d", len(l.counts.Probation.Writes))
 	}
 }
 
@@ -276,5 +280,46 @@ func TestNoCallerIsMeasuredAgainstAnEmptyPast(t *testing.T) {
 				t.Errorf("after a real jump they are %s", l.trail())
 			}
 		})
+	}
+}
+
+// Each story is told plainly, and then with sound calls on other keys at the mark.
+func TestAFloodOfWritesShieldsNoRulesThatSpoilRows(t *testing.T) {
+	for _, story := range []string{
+		"upgrade s1, @, gy joins 1, gy pays 500",
+		"upgrade s1, gy joins 1, @, gy pays 500",
+		"upgrade s1, @, a/b joins 2, a/b pays 80",
+		"upgrade d1, x errs 101, gy pays 10000, @, upgrade s1, gy joins 1, gy pays 500",
+		"upgrade d1, gy pays 1 k, @, x poisons 1 k, gy pays 900 k",
+		"upgrade d1, gy pays 1 k, @, x arms 1 k, wait 2s, gy pays 900 k",
+	} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			trail := func(flood string) string {
+				l := startTill(t, release.Highest)
+				l.play("gy/a/b/x pays 4000, " + strings.Replace(story, "@", flood, 1))
+				if flood != "wait 0s" && !testing.Short() {
+					l.replayRoughly(1)
+				}
+				return l.trail()
+			}
+			floods := []string{"x pays 66000"}
+			if strings.Contains(story, "errs") { // The probation is over, so the trusted caller's flood cannot end it.
+				floods = append(floods, "gy pays 66000")
+			}
+			for _, flood := range floods {
+				if plain, flooded := trail("wait 0s"), trail(flood); plain != flooded {
+					t.Errorf("it came to %q, and after %q to %q", plain, flood, flooded)
+				}
+			}
+		})
+	}
+}
+
+// Level 6 has missed the write that spoilt the row.
+func TestARaiseLeavesAProbationsListOfWritesAsBlindAsItWas(t *testing.T) {
+	l := startTill(t, 6)
+	if l.play("gy/x pays 4000, upgrade d1, gy pays 1 k, x pays 66000, x poisons 1 k, raise, gy pays 900 k"); l.trail() != "running inconclusive" {
+		t.Errorf("sound rules came to: %s", l.trail())
 	}
 }

@@ -250,4 +250,6 @@ const (
 const (
 	// NoCallerLacksAPast has a probation measure a caller with few earlier calls by the others' failures. Before, it may be allowed almost none.
 	NoCallerLacksAPast Behaviour = 7
+	// WritesHaveRooms gives each party its own room in a probation's list of writes, afresh. Before, anyone could fill the list, for later ones too.
+	WritesHaveRooms Behaviour = 7
 )

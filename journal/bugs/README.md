@@ -6,8 +6,10 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
 - [In an overload, busier clients could keep another from getting any answer](a-client-starves-in-overload.md)
 - [A power cut destroyed logs that began in a freshly copied folder](a-copied-folder-is-not-synced.md)
+- [A default cluster did not roll back faulty rules](a-default-cluster-trusts-nobody.md)
 - [A write in a dev folder went to production](a-dev-folder-writes-to-production.md)
 - [A field called `key` made an import refuse any CSV](a-field-called-key-refuses-every-csv.md)
+- [A flood of writes blinded a probation, and the next ones](a-flood-of-writes-blinds-a-probation.md)
 - [One caller's flood of requests starved a replica, until it refused others with `no_majority`](a-flood-starves-a-replica.md)
 - [A new archive that began late left lost rows in the mirror's history](a-late-archive-leaves-lost-rows-in-the-mirror.md)
 - [A late overshoot takes the next grant's terms](a-late-overshoot-takes-the-next-grants-terms.md)
@@ -107,6 +109,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A caller could plant bytes that the next start took for damage, or replayed as the log](caller-forges-log-records.md)
 - [An ordinary caller could roll back sound rules, by the bulk of its arguments](caller-undoes-an-upgrade.md)
 - [A caller with every method could not download a sheet](caller-with-every-method-cannot-download-a-sheet.md)
+- [A generated client's call circled among observers, and never reached a voter](calls-circle-among-observers.md)
 - [Any write that was catching up stored its steps beyond the quota's overdraft](catching-up-outgrows-the-quota.md)
 - [`ccr` merged sessions whose names were not UTF-8](ccr-merges-sessions-that-are-not-utf8.md)
 - [`ccr --want 010` charged for eight](ccr-reads-a-padded-amount-as-octal.md)
@@ -122,6 +125,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Where observers outnumbered voters, the Go client never took a `not_relayed` call to a voter](client-never-takes-an-unlisted-call-to-a-voter.md)
 - [Every call of a Go client of 1.2.0 timed out under rules with parts](client-of-1.2.0-times-out-under-rules-with-parts.md)
 - [After an override, a client could follow a list of voters that the cluster had given up](client-takes-a-list-left-behind.md)
+- [The Python and Java clients never reached a name's second address](clients-never-reach-a-second-address.md)
 - [The command line made one name or key of two that were not UTF-8](command-line-merges-names-and-keys.md)
 - [Three messages misled a restore](commands-that-mislead-a-restore.md)
 - [`rulebook console` gave any local user every record and the whole feed](console-filter-is-bypassed.md)
@@ -177,6 +181,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An archiver that kept failing removed every upload of the other](failing-archiver-deletes-the-others-snapshots.md)
 - [A fast clock has a request charged twice across the upgrade from release 1.1.0](fast-clock-charges-twice-across-upgrade.md)
 - [A fast clock's dates locked an account out under a new name](fast-clock-locks-out-a-new-name.md)
+- [A caller with a fast clock was refused, and not told why](fast-clock-refusal-hides-its-cause.md)
 - [A fast network clock had a copy charged to the SIM's next holder](fast-network-clock-charges-a-copy-to-the-sims-next-holder.md)
 - [Voters with fast timers moved logged time ahead when they returned from a cut](fast-timers-return-from-a-cut.md)
 - [A replica's feed and status kept a result that a `resolve` had replaced](feed-keeps-a-replaced-result.md)
@@ -189,6 +194,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Readers were sent to the wrong index after an override](first-lost-command-is-not-the-fork.md)
 - [The time of first sending met other features badly](first-sending-beside-other-features.md)
 - [A flipped bit between two saves lost the later ones in silence, or cost the whole log](flipped-padding-loses-saves.md)
+- [A forked Python worker hung for good](forked-python-worker-hangs.md)
 - [On slow disks, a founder gave up the override that the cluster needed](founder-gives-up-on-a-slow-disk.md)
 - [A leader that an earlier override had elected overtook a later `vouch`, so an answer was lost and the history kept its name](founder-overtakes-a-later-vouch.md)
 - [A voter whose override came to nothing halted when it returned, although it held nothing that was lost](founder-returns-late.md)
@@ -204,6 +210,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Gateways under different names could disagree in silence](gateways-under-two-names-disagree.md)
 - [A founder gave up an era that another voter held, and the cluster did not recover from a later power cut](given-up-era-stops-the-cluster-after-a-power-cut.md)
 - [The Go client dropped the fields behind an embedded pointer](go-client-drops-embedded-pointers.md)
+- [The Go client took up to 45 s to try a voter when a fleet's observers were down](go-client-is-slow-to-try-a-voter.md)
 - [A Go client kept a dead second connection](go-client-keeps-a-dead-second-connection.md)
 - [The Go client misread a distant deadline](go-client-misreads-a-distant-deadline.md)
 - [The Go client voided a scheduled upgrade, and returned no error](go-client-silently-voids-a-scheduled-upgrade.md)
@@ -239,6 +246,8 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An idle Go client that was away from its first choice kept the log growing](idle-client-away-from-home-keeps-pinging.md)
 - [A report of nothing leaves the other gateway's grant reserved](idle-report-leaves-a-stale-grant.md)
 - [The mirror gave an imported total for any time since 1970](imported-totals-reach-back-to-1970.md)
+- [The Java client invented a zero for a required argument](java-client-invents-zeros.md)
+- [The Java client opened no new connection after a balancer failed over](java-client-keeps-a-dead-pool.md)
 - [After hundreds of jobs with long arguments, `rulebook job` failed for good](job-command-fails-for-good-after-hundreds-of-jobs.md)
 - [A job could not be finished for the keys where it had failed](job-never-returns-to-the-keys-that-it-failed-for.md)
 - [After a job or 100,000 writes, one caller could roll back a sound version](job-or-full-shadow-lets-one-caller-roll-back.md)
@@ -321,6 +330,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A live event cut a second node's backlog in two](live-event-splits-a-backlog.md)
 - [A live data session shut out the calls that another node had stored](live-session-shuts-out-stored-calls.md)
 - [In an existing data folder, every user of the machine could read the log](log-is-readable-by-all.md)
+- [A feed with long filters was reported as unreachable](long-feed-filters-seem-unreachable.md)
 - [A long report paid money for bundled grants](long-report-pays-money-for-bundled-grants.md)
 - [One very long request let swapped SIMs spend](long-request-lets-swapped-sims-spend.md)
 - [The longest request runs out of fuel if it is overtaken](longest-overtaken-request-runs-out-of-fuel.md)
@@ -383,6 +393,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One caller rolled back a sound version, with calls that every version fails](old-flaw-in-a-row-rolls-back-a-sound-version.md)
 - [One caller rolled back a sound version, with an old flaw on a row that only the new rules make](old-flaw-on-a-new-row-rolls-back-a-sound-version.md)
 - [The earlier gateway gets 4010 beside rating groups that have moved](old-gateway-gets-4010-beside-moved-rating-groups.md)
+- [A project of 1.4.0 ignored the tag for required arguments](old-kit-ignores-the-required-tag.md)
 - [A leader from before an outage overtook a `vouch`, so answers were lost and the history kept its name](old-leader-overtakes-a-vouch.md)
 - [Old rows that were kept by default failed legal writes, and left large records stuck](old-rows-take-a-keys-room.md)
 - [Old data with a layout scheduled behind a migration answered nothing until that migration ended](old-schedule-stops-the-cluster.md)
@@ -425,6 +436,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An observer that had been paused gave a revoked caller the feed for another ten seconds](paused-observer-renews-its-lease.md)
 - [A paused migration's progress left out what calls had converted](paused-pass-shows-stale-progress.md)
 - [Two requests had the wrong permission, and no test asked](permissions-that-no-test-asked-about.md)
+- [A copy that waited in an HTTP/1.1 pipeline ran twice](pipelined-copy-runs-twice.md)
 - [On full disks, a caller that polled kept a new reader from the feed](pollers-keep-a-reader-from-the-feed.md)
 - [A pooled account cuts calls in the upgrade](pooled-account-cuts-calls-in-the-upgrade.md)
 - [A pooled account's session gets 4010 in the upgrade](pooled-session-gets-4010-in-the-upgrade.md)
@@ -443,6 +455,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A provisioned account paid for its IMSI's last holder](provision-ignores-an-imsis-last-holder.md)
 - [A restore failed if the archiver pruned what it had chosen](pruning-overtakes-a-restore.md)
 - [Waiting for a pulse made a distant replica late](pulse-makes-a-distant-replica-late.md)
+- [The Python client lost the sign of a zero](python-loses-the-sign-of-zero.md)
 - [Surveys that waited for a turn grew without bound, and blocked the operator](queued-surveys-grow-without-bound.md)
 - [A quiet cluster's archive refused `--until-time` for any time after its last command](quiet-archive-refuses-a-time.md)
 - [After a `resolve`, a quiet cluster's archive could not be restored for minutes](quiet-archive-stays-behind-a-resolve.md)
@@ -509,6 +522,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Requests that are no calls crowded out the calls](requests-that-are-no-calls-crowd-out-the-calls.md)
 - [A resend of a removed method was refused in its key's last minute](resend-refused-in-a-keys-last-minute.md)
 - [A call ran again when its application resent it under a new name](resend-under-a-new-name-runs-again.md)
+- [A payment that ran was reported as Refused when it was resent with the same Key](resend-with-the-same-key-is-refused.md)
 - [`resolve` contradicted what a learner or an observer had released](resolve-contradicts-an-observer.md)
 - [`resolve` contradicted an answer that had been given](resolve-forgets-an-answer.md)
 - [The snapshot of a `resolve` that was overtaken passed as attested](resolve-overtaken-keeps-its-snapshot.md)
@@ -530,6 +544,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A retired SIM's last report was charged again, to the IMSI's next holder](retired-sims-last-report-is-charged-again.md)
 - [A retry hid that a repair had stopped the job](retry-hides-that-a-job-was-stopped.md)
 - [A returning voter never caught up, because its own old log left no room for the snapshot](returning-voter-keeps-useless-log-and-never-catches-up.md)
+- [A reply that changed between a string and bytes reached old clients as a wrong value](retyped-reply-is-a-wrong-value.md)
 - [A voter that had slept kept dropping a newcomer at a reused address](reused-address-keeps-a-majority-apart.md)
 - [Another request under a used number got 2001, and was never charged](reused-number-gets-2001-and-is-never-charged.md)
 - [`revoke` did not wait for an observer that had just been cut off](revoke-does-not-wait-for-a-cut-off-observer.md)
@@ -655,6 +670,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The frozen leader of an abandoned history halted the majority, if it thawed after their power cut](thawed-leader-of-an-abandoned-history-halts-the-majority.md)
 - [A replica that had been frozen gave a revoked caller records as it thawed](thawed-replica-gives-records-to-revoked.md)
 - [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
+- [The limit on prices passed a doubled one, and blocked a repair](the-limit-on-prices-adds-up-unlike-calls.md)
 - [The race detector crashed in a test of the client](the-race-detector-crashes-in-a-bubble.md)
 - [After an upgrade by the manual, a sound archive was refused](the-raise-strands-an-hour-of-the-archive.md)
 - [Three bad replies in a row ended the archiver or the exporter](three-bad-bodies-end-a-service.md)
@@ -669,6 +685,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Two exporters began one topic in different forms, and a job's steps were booked twice](two-exporters-begin-a-topic-differently.md)
 - [Two different names in a JSON call reached the rules as one](two-names-in-json-become-one-account.md)
 - [Two numbers inside one Subscription-Id got 2001](two-numbers-in-one-subscription-id.md)
+- [The TypeScript client never recovered from a pause](typescript-client-never-recovers.md)
 - [An undated copy was charged to its SIM's next holder](undated-copy-follows-its-imsi.md)
 - [An undated event is forgotten at once after events from a fast clock](undated-event-is-forgotten-at-once.md)
 - [One undated event made a backlog free](undated-event-makes-a-backlog-free.md)
@@ -713,6 +730,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A valid module of 3 KB halted every replica, and one of 41 KB took 1.6 GB to compile](wide-calls-halt-every-replica.md)
 - [After rival overrides, a wiped voter took the rival's term](wiped-voter-takes-a-rivals-term.md)
 - [A gateway that had stood still gave out a grant whose reservation had expired](woken-gateway-grants-without-cover.md)
+- [A client made for newer rules ran a write four times, and said Refused](write-taken-for-a-read.md)
 - [Overwrites during a snapshot took a replica beyond its memory](writes-during-a-snapshot-outgrow-the-memory.md)
 - [`upgrade --yes` accepted a final rewrite that emptied a field](yes-accepts-a-final-rewrite-that-empties-a-field.md)
 - [Where the old rows did not fit, `upgrade --yes` accepted a rewrite that garbled a field](yes-accepts-a-final-rewrite-that-garbles-a-field.md)

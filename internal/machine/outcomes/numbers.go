@@ -3,7 +3,7 @@ package outcomes
 import "example.com/rulebook/api/protocol"
 
 // EachNumber visits the counters in a fixed order, so that one list serves to encode and to decode them.
-// It leaves out the lengths of the slices, and a probation's limits, time, flag and writes.
+// It leaves out the lengths of the slices, and a probation's limits, time, flag, writes and rooms.
 func (c *Counts) EachNumber(visit func(*uint32)) {
 	split := func(s *Split) {
 		for i := range s {

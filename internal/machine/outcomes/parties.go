@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
 )
 
 // A Party is the callers whose calls are counted together. The trusted ones are one party, and each other caller is one,
@@ -102,12 +103,13 @@ func (c *Counts) Next() Counts {
 
 // NextOnProbation is Next for a version that has one. For each of its methods, earlier has the position in the active version,
 // or -1 if it is not to be compared. If the active version has not passed its own, the next is compared with the same calls.
-func (c *Counts) NextOnProbation(limits Limits, now int64, earlier []int) Counts {
+func (c *Counts) NextOnProbation(limits Limits, now int64, earlier []int, level int) Counts {
 	next, unproven := c.Next(), c.Probation
 	next.Probation = &Probation{Limits: limits, Began: now, Known: c.known(), Methods: make([]Comparison, len(earlier))}
 	next.Called, next.Probation.Accustomed = 0, next.Probation.Known != 0
+	next.Probation.Rooms.Apart = release.WritesHaveRooms.At(level)
 	if unproven != nil {
-		next.Probation.Writes = unproven.Writes
+		next.Probation.Writes = unproven.Writes[max(len(unproven.Writes)-mostInherited, 0):]
 	}
 	for i, at := range earlier {
 		switch before := &next.Probation.Methods[i].Before; {

@@ -28,6 +28,7 @@ type Probation struct {
 	Parties    [parties]Standing
 	Methods    []Comparison
 	Writes     []Write // see writes.go
+	Rooms      Rooms
 }
 
 // A Standing is one party's share in a probation.

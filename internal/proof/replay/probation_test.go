@@ -123,7 +123,7 @@ func rollbacks(old, next []ending, d defect, l outcomes.Limits, keepsLayout bool
 		for _, e := range old[max(at-100_000, 0):at] {
 			counts.Remember(int(e.kind), partyOf(e), e.Outcomes)
 		}
-		counts = counts.NextOnProbation(l, 0, positions)
+		counts = counts.NextOnProbation(l, 0, positions, release.Highest)
 		for _, e := range next[at : at+window] {
 			p, by, call, finding := counts.Probation, partyOf(e), d(e, uint32(at)), outcomes.Nothing
 			p.Count(int(e.kind), by, call)
