@@ -19,23 +19,38 @@ const (
 
 // LimitEffect blocks the plan if some method's effect on a total would change by over a percentage. It takes each method alone,
 // since in the sum the top-ups hide a wrong price. A limit below the usual one holds however few calls differ.
+//
+// A call that the active rules fail has no price to compare. The rest are judged twice: all together, which shows goods that are
+// given away, and only those that are ok under both versions, since a buyer who can no longer pay offsets one who pays double.
 func (p *Plan) LimitEffect(percent float64) {
 	for _, m := range p.Commands.Methods {
 		for _, f := range m.Totals {
-			if f.Differ < enoughDiffering && percent >= UsualMaxEffect {
-				continue
+			calls, ran := "its "+words.Counted(m.Calls, "call"), f.without(f.Failed)
+			if f.Failed != nil {
+				calls = "its calls that did not fail"
 			}
-			const moves = "%s would move the total %q by %s, where its %s moved it by %s. "
-			switch change, finite := f.percent(); {
-			case !finite:
-				p.block(EffectTooLarge, moves+"No --max-effect allows that", m.Name, f.Name, words.Signed(f.New), words.Counted(m.Calls, "call"), words.Signed(f.Old))
-			case change > percent:
-				p.block(EffectTooLarge, moves+"That is a change of %.1f%%, and --max-effect allows %v%%",
-					m.Name, f.Name, words.Signed(f.New), words.Counted(m.Calls, "call"), words.Signed(f.Old), change, percent)
+			if !p.limitFlow(m.Name, calls, ran, percent) {
+				p.limitFlow(m.Name, "its calls that are ok under both versions", ran.without(f.Stopped), percent)
 			}
 		}
 	}
 	p.Outcome = p.outcome()
+}
+
+func (p *Plan) limitFlow(method, calls string, f *Flow, percent float64) (blocked bool) {
+	if f.Differ < enoughDiffering && percent >= UsualMaxEffect {
+		return false
+	}
+	const moves = "%s would move the total %q by %s, where %s moved it by %s. "
+	change, finite := f.percent()
+	switch {
+	case !finite:
+		p.block(EffectTooLarge, moves+"No --max-effect allows that", method, f.Name, words.Signed(f.New), calls, words.Signed(f.Old))
+	case change > percent:
+		p.block(EffectTooLarge, moves+"That is a change of %.1f%%, and --max-effect allows %v%%",
+			method, f.Name, words.Signed(f.New), calls, words.Signed(f.Old), change, percent)
+	}
+	return !finite || change > percent
 }
 
 // percent returns the flow's change, as a percentage of all that the calls moved. It is not finite if they moved nothing, and now would.

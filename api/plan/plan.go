@@ -33,7 +33,6 @@ type Plan struct {
 	// Voids is the scheduled upgrade that could no longer happen, since it is to replace the active version.
 	Voids *Schedule `json:"voids,omitempty"`
 
-
 	// Index and Time are those of the state that was rehearsed on.
 	Index uint64    `json:"index"`
 	Time  time.Time `json:"time"`
@@ -247,6 +246,9 @@ type Flow struct {
 	Differ int `json:"differ"`
 	// Gross adds up what each call moved at each key under the active rules, whichever way. Timers have none.
 	Gross *big.Int `json:"gross,omitempty"`
+	// These are the parts of a method's flow from the calls that the active rules fail, and from the others that are not ok under both versions.
+	Failed  *Flow `json:"failed,omitempty"`
+	Stopped *Flow `json:"stopped,omitempty"`
 }
 
 // AddFlow adds to the list's flow of the same name. A total that never moves gets none.
@@ -259,13 +261,36 @@ func AddFlow(list []Flow, more Flow) []Flow {
 		i = len(list)
 		list = append(list, Flow{Name: more.Name, Old: new(big.Int), New: new(big.Int)})
 	}
-	list[i].Old.Add(list[i].Old, more.Old)
-	list[i].New.Add(list[i].New, more.New)
-	list[i].Differ += more.Differ
-	if more.Gross != nil {
-		list[i].Gross = new(big.Int).Add(cmp.Or(list[i].Gross, new(big.Int)), more.Gross)
-	}
+	list[i] = *list[i].plus(&more)
 	return list
+}
+
+// plus returns the sum of two flows, either of which may be nil.
+func (f *Flow) plus(g *Flow) *Flow {
+	if f == nil || g == nil {
+		return cmp.Or(f, g)
+	}
+	sum := f.combine(g, (*big.Int).Add)
+	sum.Differ, sum.Failed, sum.Stopped = f.Differ+g.Differ, f.Failed.plus(g.Failed), f.Stopped.plus(g.Stopped)
+	return sum
+}
+
+// without returns a flow less one of its parts, which may be nil.
+func (f *Flow) without(part *Flow) *Flow {
+	if part == nil {
+		return f
+	}
+	rest := f.combine(part, (*big.Int).Sub)
+	rest.Differ = f.Differ - part.Differ
+	return rest
+}
+
+func (f *Flow) combine(g *Flow, op func(z, x, y *big.Int) *big.Int) *Flow {
+	both := &Flow{Name: f.Name, Old: op(new(big.Int), f.Old, g.Old), New: op(new(big.Int), f.New, g.New)}
+	if zero := new(big.Int); f.Gross != nil || g.Gross != nil {
+		both.Gross = op(new(big.Int), cmp.Or(f.Gross, zero), cmp.Or(g.Gross, zero))
+	}
+	return both
 }
 
 // Cost is that of an average command.

@@ -12,6 +12,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal/past"
 )
 
@@ -106,12 +107,13 @@ func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 	var keys []string
 	var moved, gross [2][]big.Int
 	var events [2][]emitted
+	var ended [2]machine.Outcome
 	for i, version := range []*side{&s.old, &s.next} {
 		a, err := version.call(call)
 		if err != nil {
 			return err
 		}
-		s.restAt -= a.fuel
+		s.restAt, ended[i] = s.restAt-a.fuel, a.outcome
 		events[i] = s.appendEmitted(nil, version.events, version.Active().Description)
 		for _, c := range version.changes {
 			keys = append(keys, c.key)
@@ -127,6 +129,12 @@ func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 	for i, name := range s.totals {
 		flow := flowOf(name, &moved[0][i], &moved[1][i])
 		flow.Gross = &gross[0][i]
+		switch part := flow; {
+		case ended[0] == machine.Failed || ended[0] == machine.Refused:
+			flow.Failed = &part
+		case ended != [2]machine.Outcome{machine.OK, machine.OK}:
+			flow.Stopped = &part
+		}
 		m.Totals = plan.AddFlow(m.Totals, flow)
 	}
 
