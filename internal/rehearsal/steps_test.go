@@ -105,7 +105,7 @@ func TestARetriedTimerChangesNoTotalOfTheUpgrade(t *testing.T) {
 		l := subscribers(t, 1, "atlantis")
 		l.apply(command.Command{Body: command.Wake{Key: []byte("atlantis")}})
 		p := l.rehearse(t, "dearer", Request{Repair: repair})
-		wantText(t, fmt.Sprint(p.Blocks, p.Timers.Totals), "[] [{money 0 -24 1 <nil>}]")
+		wantText(t, fmt.Sprint(p.Blocks, p.Timers.Totals), "[] [{money 0 -24 1 <nil> <nil> <nil>}]")
 	}
 	l := subscribers(t, 1000, "lemuria")
 	l.apply(command.Command{Body: command.Activate{Module: l.stageModule(plansModule("dearer")), Replaces: 1}})
@@ -114,7 +114,7 @@ func TestARetriedTimerChangesNoTotalOfTheUpgrade(t *testing.T) {
 	}
 	// This conversion loses a bonus of 7. The fee of 10 comes after it.
 	p := l.rehearse(t, "split", Request{})
-	wantText(t, fmt.Sprint(p.Records.Totals[0].Examples, p.Timers.Totals), "[{lemuria 107 becomes 100}] [{money 0 -20 1 <nil>}]")
+	wantText(t, fmt.Sprint(p.Records.Totals[0].Examples, p.Timers.Totals), "[{lemuria 107 becomes 100}] [{money 0 -20 1 <nil> <nil> <nil>}]")
 }
 
 func TestTableAndTimerMeetAVersionThatLacksThemInThePlan(t *testing.T) {
@@ -257,7 +257,7 @@ func TestARehearsalLooksPastAScheduleThatAwaitsVotes(t *testing.T) {
 		l.apply(command.Command{Body: command.Ping{}})
 	}
 	p := l.rehearse(t, "v1", Request{})
-	wantText(t, fmt.Sprint(l.Catalog().Holds(l.Time()), p.Timers.Steps, p.Timers.Totals, p.Voids != nil), "true [{timer:renew 1 1 0 0 []}] [{money -10 -10 0 <nil>}] true")
+	wantText(t, fmt.Sprint(l.Catalog().Holds(l.Time()), p.Timers.Steps, p.Timers.Totals, p.Voids != nil), "true [{timer:renew 1 1 0 0 []}] [{money -10 -10 0 <nil> <nil> <nil>}] true")
 }
 
 // Only the second of two voters is short, and only if the old rows are kept.

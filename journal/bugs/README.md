@@ -3,6 +3,13 @@
 Each note says what went wrong, why, what was tried, and which test holds the fix. A note describes the code of its own day:
 [Known issues](../../README.md#known-issues) lists what is open now. The bugs that were found before release 1.1.0 are in [one table](first-release.md).
 
+- [Copies of a 5G request had different dates, so one was charged again or refused](5g-copy-is-dated-otherwise-than-its-first.md)
+- [A deferred 5G report freed a grant that was still in use](5g-deferred-report-frees-its-grant.md)
+- [An unmarked copy of a 5G event, with a later time, was charged again after five minutes](5g-event-is-charged-again-after-five-minutes.md)
+- [Small malformed requests took the 5G gateway to gigabytes](5g-gateway-keeps-malformed-requests.md)
+- [The 5G gateway never registered again with an NRF that takes heartbeats for a forgotten profile](5g-gateway-stays-forgotten-by-its-nrf.md)
+- [A 5G session went back to the zone of its create](5g-session-goes-back-to-its-first-zone.md)
+- [Traffic that an SMF counted online and offline was charged twice](5g-traffic-counted-twice-is-charged-twice.md)
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
 - [In an overload, busier clients could keep another from getting any answer](a-client-starves-in-overload.md)
 - [A power cut destroyed logs that began in a freshly copied folder](a-copied-folder-is-not-synced.md)
@@ -333,6 +340,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A feed with long filters was reported as unreachable](long-feed-filters-seem-unreachable.md)
 - [A long report paid money for bundled grants](long-report-pays-money-for-bundled-grants.md)
 - [One very long request let swapped SIMs spend](long-request-lets-swapped-sims-spend.md)
+- [A long request lost its sound entries](long-requests-lose-sound-entries.md)
 - [The longest request runs out of fuel if it is overtaken](longest-overtaken-request-runs-out-of-fuel.md)
 - [The longest request runs out of fuel after an upgrade](longest-request-runs-out-of-fuel.md)
 - [The longest request still runs out of fuel](longest-request-still-runs-out-of-fuel.md)
@@ -477,6 +485,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`/readyz` could say "serving" just after a stall, when the replica did not](ready-after-a-stall.md)
 - [From 32 GiB of receipts, the index led to the wrong places](receipt-references-wrap.md)
 - [A refused removal said both that nothing was changed and that it may have run](refusal-says-nothing-changed-and-may-have-run.md)
+- [A 5G message that was refused was then paid for](refused-5g-message-is-paid-for.md)
 - [A refused call kept the encoding of a lost history](refused-call-keeps-a-lost-encoding.md)
 - [Under `disk_full`, calls with a misspelt field went on filling the log, until a majority halted](refused-calls-fill-the-disks-until-voters-halt.md)
 - [An event that paid nothing got 2001](refused-event-gets-2001.md)
@@ -510,12 +519,14 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A repair with neither flag shed old rows that `--keep-old` had asked for](repair-with-neither-flag-sheds-old-rows.md)
 - [A repair's plan said that the active rules refused calls that they answered](repairs-plan-misreports-the-active-rules.md)
 - [A repeat of a refused report got 2001](repeat-is-judged-by-a-later-age.md)
+- [A repeat with no receipt could succeed for a refused report, or fail for a charged one](repeat-of-a-report-gets-another-verdict.md)
 - [After proven rules were activated again, one caller brought back the rules before them](repeat-of-proven-rules-falls-back-to-older-ones.md)
 - [Below level 3, a repair that was run twice defeated its probation](repeated-repair-defeats-rollback.md)
 - [Running an upgrade twice made its rollback return to the same rules](repeated-upgrade-defeats-rollback.md)
 - [An upgrade that was run twice passed rules that declined every call](repeated-upgrade-passes-rules-that-decline-every-call.md)
 - [An upgrade that was run again succeeded while its migration ran, or was stuck](repeated-upgrade-returns-early.md)
 - [A replica or a gateway died of SIGHUP in silence, and a replica ignored SIGTERM while it waited for its port](replica-dies-of-a-hang-up.md)
+- [A report with no grant was charged in another rating group's unit](report-is-charged-in-another-groups-unit.md)
 - [A report on one service did not draw on a grant that was made to several](report-on-part-of-a-grant-is-uncovered.md)
 - [With `--answers /dev/stdout > FILE`, the report overwrote the first answers](report-overwrites-answers-on-standard-output.md)
 - [A request that ran out of fuel lost its usage](request-out-of-fuel-loses-its-usage.md)
@@ -602,6 +613,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A second node's stored events were refused after a long backlog](second-backlog-is-refused.md)
 - [A second caller pushed the disks' ceiling up, until every call got `disk_full`, and that did not end](second-caller-ratchets-the-disk-ceiling-until-disk-full.md)
 - [A second newcomer was admitted while a move waited for its learner](second-newcomer-is-admitted-in-mid-move.md)
+- [A second release was charged, under a number that the first had skipped](second-release-is-charged.md)
 - [A second `vouch` passed over an observer of the first history](second-vouch-passes-over-an-observer.md)
 - [`serve --data` on a folder that was no replica's moved its files away, and deleted the large ones](serve-destroys-a-foreign-folder.md)
 - [A service released the grant of the rating group with its number](service-releases-a-rating-groups-grant.md)
@@ -656,6 +668,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A stored request got `too_late`, and an undated copy was charged again](stored-request-gets-too-late.md)
 - [A stranger made a replica take several times its budget, in unfinished handshakes](strangers-handshakes-escape-the-budget.md)
 - [A stranger with no credentials kept voters at different sites from connecting](strangers-keep-voters-apart.md)
+- [A host with no certificate could keep every peer from connecting to the 5G gateway](strangers-shut-out-the-5g-gateways-peers.md)
 - [A change of voters that lost its new majority was blamed on restarts](stuck-change-of-voters-is-blamed-on-restarts.md)
 - [A stuck key with over 64 KiB of old rows could not be replaced](stuck-key-with-many-old-rows-cannot-be-replaced.md)
 - [`swap_sim` gave away an IMSI from before v6](swap-sim-gives-away-an-old-imsi.md)
@@ -691,7 +704,9 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One undated event made a backlog free](undated-event-makes-a-backlog-free.md)
 - [An undated update under a used number got 2001, and was not charged](undated-update-under-a-used-number.md)
 - [The undo log kept a copy of a record for every write, so one burst took gigabytes](undo-log-takes-gigabytes.md)
+- [A 5G event that nothing tells from another was served by default](unnamed-5g-event-is-served-by-default.md)
 - [A reader that named no history missed a restore](unnamed-reader-misses-a-restore.md)
+- [A session that set no numbers was cut off, or paid money, beside its own bundle](unnumbered-session-pays-beside-its-bundle.md)
 - [A rotation that could not reach the cluster gave a removed voter a new key](unreached-rotation-renews-a-removed-voter.md)
 - [A segment that gave an I/O error stopped all later snapshots](unreadable-segment-stops-snapshots.md)
 - [`unsafe_fallback` passed a new build of the unsafe rules, and trusted a stale layout](unsafe-fallback-misses-a-new-build.md)
