@@ -45,3 +45,4 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `trust-x-raise.txtar` | Level 5 now raises itself, and nobody is asked whom to trust: `folders-of-1.4.0.txtar` |
 | `TestTheRaiseWaitsForAnArchiversFirstSignedSnapshot` | That raise can no longer wait: `TestAnUnsignedArchiveGoesOnAfterItsClusterHasRaisedItself` |
 | `TestTheGuardsCountAProbationsShadow`, `TestTheLastVotersOfEachLevelAreWarnedOf` | They tested what only a cluster that serves at level 5 needs |
+| `TestCallersGetHalfTheRoomOfAShortVoterThatHasDied` | [That stage is gone](bugs/a-dead-voters-disk-refuses-records-for-minutes.md): `TestAShortVoterThatHasDiedHoldsTheCeilingForHalfAMinute` |

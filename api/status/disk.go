@@ -181,9 +181,6 @@ func (d Disk) ForGrowth() int64 {
 // Outgrown reports whether the next snapshot would not fit even beside an empty log. Refusing growth no longer helps then.
 func (d Disk) Outgrown() bool { return d.besideNoLog() < 0 }
 
-// UntilOutgrown returns by how much the state may grow until then.
-func (d Disk) UntilOutgrown() int64 { return d.besideNoLog() / 2 }
-
 func (d Disk) besideNoLog() int64 { return d.spare(100) + 2*d.Stretch() }
 
 // Without returns the disk as it would be at best, if the state lost some bytes.

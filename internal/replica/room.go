@@ -96,8 +96,8 @@ func (r *voting) moveCeiling(wanted limit) {
 	if r.loop.Ticks() < r.ceilingAt || !release.DiskCeiling.At(catalog.Level) {
 		return
 	}
-	if held := catalog.Ceiling.NewRecords; held > 0 {
-		wanted.NewRecords = lowerPart(wanted.NewRecords, r.ceilingOfAbsent(held))
+	if held := catalog.Ceiling.NewRecords; held > 0 && r.awaitsShortDisk() {
+		wanted.NewRecords = lowerPart(wanted.NewRecords, held)
 	}
 	if near(catalog.Ceiling, wanted.Ceiling, wanted.within) && !r.wouldResumeSweep(wanted.Ceiling) {
 		return

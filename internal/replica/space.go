@@ -14,9 +14,9 @@ import (
 // A disk must hold two snapshots and some log. As it runs short, the replica raises an alarm and keeps less log. Then the leader
 // puts a ceiling on the state. If the log is about to fill the disks all the same, calls are refused. See journal/full-disks.md.
 
-// While a voter with a short disk is away, the ceiling on new records stays for ceilingHolds, which covers a restart of its process.
-// It may be dead, so callers then get half of the room that it had left. It may be rebooting, so they get no more until ceilingOutlasts.
-const ceilingHolds, ceilingOutlasts = 20 * time.Second, 5 * time.Minute
+// ceilingHolds is how long the ceiling on new records stays while a voter with a short disk is away, which covers a restart of its process.
+// It may be dead, so no longer. If it returns to find that the state has outgrown its disk, it only halts.
+const ceilingHolds = 30 * time.Second
 
 // NoteSpace takes a measurement of the disk, and the batch of the snapshot that it counts.
 func (r *Replica) NoteSpace(space status.Disk, snapshot uint64) {
@@ -92,22 +92,16 @@ func (r *voting) limitOfDisks(quotas []status.Quota) (l limit, full bool) {
 	return l, exhausted > dispensable && present >= r.roster.Majority()
 }
 
-// ceilingOfAbsent returns the ceiling on new records for the voters that are away or loading, and may be short of disk, or 0.
-// It takes the one in force. Less knowledge must not lift that beyond what they can hold.
-func (r *voting) ceilingOfAbsent(held int64) (ceiling int64) {
+// awaitsShortDisk reports whether a voter that may be short of disk has lately gone away, or is loading. Less knowledge must not lift its ceiling.
+func (r *voting) awaitsShortDisk() bool {
 	for voter := range r.roster.Counted().All() {
-		p, reachable := r.roster.Peer(voter), r.roster.Reachable(voter)
-		switch unknownFor := r.loop.Elapsed() - p.DiskSeenAt; {
-		case voter == r.Self || p.NeedsNoCeiling || reachable && p.DiskSeenAt == p.ReportedAt || unknownFor >= ceilingOutlasts:
-		case unknownFor < ceilingHolds || p.LastDisk.Total == 0:
-			ceiling = lowerPart(ceiling, held)
-		default:
-			records, _, _ := status.Each(r.quotas())
-			unseen := int64(r.applier.Shown().Usage.Size()) - p.LastDisk.State
-			ceiling = lowerPart(ceiling, max(records.Used+p.LastDisk.UntilOutgrown()/2-unseen, held))
+		p := r.roster.Peer(voter)
+		known := voter == r.Self || p.NeedsNoCeiling || r.roster.Reachable(voter) && p.DiskSeenAt == p.ReportedAt
+		if !known && r.loop.Elapsed()-p.DiskSeenAt < ceilingHolds {
+			return true
 		}
 	}
-	return ceiling
+	return false
 }
 
 // ceilingFor shares out the room on a disk, for a state of some size. Each quota may take half of what is left, and

@@ -21,7 +21,9 @@ func TestOneModuleIsLoadedFromTheCacheTwiceAtOnce(t *testing.T) {
 	KeepCode(cache)
 
 	const types = 5000
-	section := func(id byte, body ...byte) []byte { return append(binary.AppendUvarint([]byte{id}, uint64(len(body))), body...) }
+	section := func(id byte, body ...byte) []byte {
+		return append(binary.AppendUvarint([]byte{id}, uint64(len(body))), body...)
+	}
 	wasm := slices.Concat([]byte("\x00asm\x01\x00\x00\x00"),
 		section(1, append(binary.AppendUvarint(nil, types), slices.Repeat([]byte{0x60, 0, 0}, types)...)...),
 		section(3, 1, 0), section(7, 1, 1, 'f', 0, 0), section(10, 1, 2, 0, 0x0b))

@@ -13,6 +13,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
 - [In an overload, busier clients could keep another from getting any answer](a-client-starves-in-overload.md)
 - [A power cut destroyed logs that began in a freshly copied folder](a-copied-folder-is-not-synced.md)
+- [A dead voter's short disk refused new records for five minutes](a-dead-voters-disk-refuses-records-for-minutes.md)
 - [A default cluster did not roll back faulty rules](a-default-cluster-trusts-nobody.md)
 - [A write in a dev folder went to production](a-dev-folder-writes-to-production.md)
 - [A field called `key` made an import refuse any CSV](a-field-called-key-refuses-every-csv.md)
@@ -28,6 +29,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A copy of a past state showed a later balance](a-past-copy-shows-a-later-balance.md)
 - [A snapshot that was pruned while it loaded was called forged](a-pruned-snapshot-is-called-forged.md)
 - [The raise to level 6 rolled back sound rules](a-raise-rolls-back-sound-rules.md)
+- [A reader's index and one call ended the mirror](a-readers-index-ended-the-mirror.md)
 - [A refund was never paid in a cluster that had imported an export](a-refund-is-never-paid-after-an-import.md)
 - [One overcharge was refunded to two keys](a-refund-is-paid-to-two-keys.md)
 - [A file of refunds paid for charges that a restore had undone](a-refund-outlives-its-charges.md)
@@ -40,6 +42,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A single service takes another single service's terms](a-single-service-takes-another-singles-terms.md)
 - [A store that faltered ended its readers](a-store-that-falters-ends-its-readers.md)
 - [A time before an import gave the imported balances](a-time-before-an-import-gives-its-balances.md)
+- [A typed view failed on a row of another layout](a-typed-view-failed-on-another-layout.md)
 - [A voter that briefly could not map memory stayed halted](a-voter-without-memory-stays-halted.md)
 - [A write overtook those that the brokers had lost](a-write-overtakes-what-the-brokers-lost.md)
 - [Behind a proxy, a site's return stalled the cluster with handshakes that had been given up](abandoned-handshakes-stall-a-return.md)
@@ -684,6 +687,19 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A replica that had been frozen gave a revoked caller records as it thawed](thawed-replica-gives-records-to-revoked.md)
 - [The console showed what was no longer so](the-console-showed-what-was-no-longer-so.md)
 - [The limit on prices passed a doubled one, and blocked a repair](the-limit-on-prices-adds-up-unlike-calls.md)
+- [The mirror assumed a database of its own](the-mirror-assumed-a-database-of-its-own.md)
+- [The mirror booked a rare recount late](the-mirror-booked-a-rare-recount-late.md)
+- [The mirror exited in a failover of a database that requires TLS](the-mirror-exited-in-a-failover-with-tls.md)
+- [The mirror gave a wrong total for a time before a gap](the-mirror-gave-a-wrong-total-before-a-gap.md)
+- [The mirror hung when a reader added two indexes](the-mirror-hung-when-a-reader-added-two-indexes.md)
+- [The mirror kept a payment that an override had lost](the-mirror-kept-a-payment-that-an-override-lost.md)
+- [The mirror made thousands of partitions](the-mirror-made-thousands-of-partitions.md)
+- [The mirror misbooked steps that an upgrade overtook](the-mirror-misbooked-overtaken-steps.md)
+- [The mirror skipped sound log when its database went back](the-mirror-skipped-sound-log-after-going-back.md)
+- [The mirror stopped when its database got a publication](the-mirror-stopped-at-a-publication.md)
+- [The mirror took gigabytes for calls of many keys](the-mirror-took-gigabytes-for-wide-calls.md)
+- [The mirror wrote to two servers in a failover](the-mirror-wrote-to-two-servers.md)
+- [The mirror's password was printed if it had an @](the-mirrors-password-was-printed.md)
 - [The race detector crashed in a test of the client](the-race-detector-crashes-in-a-bubble.md)
 - [After an upgrade by the manual, a sound archive was refused](the-raise-strands-an-hour-of-the-archive.md)
 - [Three bad replies in a row ended the archiver or the exporter](three-bad-bodies-end-a-service.md)

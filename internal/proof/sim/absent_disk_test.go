@@ -22,9 +22,13 @@ func TestACeilingOutlastsARestartOfAllButTheShortVoter(t *testing.T) {
 				h.start()
 			}
 		}
-		c.runFor(40 * time.Second)
+		c.runFor(25 * time.Second)
 		if got := c.refusal(joining{First: 1000, Last: 1009, In: 1e9}.call()); got != protocol.StateFull {
 			t.Errorf("new records get %q", got)
+		}
+		c.runFor(10 * time.Second)
+		if got := c.refusal(joining{First: 1000, Last: 1009, In: 1e9}.call()); got != "" {
+			t.Errorf("after half a minute, new records get %q", got)
 		}
 	})
 }

@@ -133,7 +133,7 @@ func TestARestartOfAShortVoterLiftsNoCeiling(t *testing.T) {
 	}
 }
 
-func TestCallersGetHalfTheRoomOfAShortVoterThatHasDied(t *testing.T) {
+func TestAShortVoterThatHasDiedHoldsTheCeilingForHalfAMinute(t *testing.T) {
 	inClub(t, func(c club) {
 		volumes, small := c.mountVolumes(), c.machines[c.lastLeader%3+1]
 		c.join(joining{First: 1, Last: 200, In: 1e9})
@@ -148,18 +148,17 @@ func TestCallersGetHalfTheRoomOfAShortVoterThatHasDied(t *testing.T) {
 			t.Fatal("there is no ceiling")
 		}
 		small.crash()
-		if c.runFor(22 * time.Second); open() != "" {
-			t.Fatal("new records are refused that the dead voter could hold")
+		if c.runFor(25 * time.Second); open() != protocol.StateFull {
+			t.Fatal("the ceiling has not waited for a restart")
 		}
-		for open() == "" {
-			if member > 100_000 {
-				t.Fatal("new records have no bound")
+		for c.runFor(7 * time.Second); member < 20_000; {
+			if refusal := open(); refusal != "" {
+				t.Fatalf("new records get %s, though every voter that runs has room", refusal)
 			}
 		}
 		small.start()
-		c.runFor(5 * time.Second)
-		if s := small.boot.replica.Status(); s.State != status.Serving || s.Disk.Total == 0 || s.Disk.Outgrown() {
-			t.Errorf("after its reboot, the voter is %s, with the disk %+v", s.State, s.Disk)
+		if c.runFor(5 * time.Second); open() != "" {
+			t.Error("the voter has returned too small, and stops the others")
 		}
 	})
 }

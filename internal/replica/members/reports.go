@@ -102,7 +102,6 @@ type Peer struct {
 	// this had plenty of room, or too little for any refusal to help.
 	DiskSeenAt     time.Duration
 	NeedsNoCeiling bool
-	LastDisk       status.Disk // what it said then
 
 	heardAt    int              // tick, plus one; 0 if it is lost
 	heardUsAt  int              // the tick, plus one, of its last report that said so
@@ -159,7 +158,7 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 		p.heardUsAt = r.loop.Ticks() + 1
 	}
 	if d := report.Disk; report.State == status.Serving || d.Total > 0 {
-		p.LastDisk, p.DiskSeenAt, p.NeedsNoCeiling = d, now, d.Total == 0 || d.Outgrown()
+		p.DiskSeenAt, p.NeedsNoCeiling = now, d.Total == 0 || d.Outgrown()
 	}
 	if report.Checkpoint != p.Checkpoints[1] {
 		p.Checkpoints = [2]machine.Checkpoint{p.Checkpoints[1], report.Checkpoint}
