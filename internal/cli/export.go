@@ -118,6 +118,10 @@ func (r *exportReport) show(w io.Writer) {
 	if r.Steps > 0 {
 		fmt.Fprintf(w, "Timers or a job were still due, so copies were taken through %s here.\n", counted(r.Steps, "step"))
 	}
+	if !r.Scheduled.IsZero() {
+		fmt.Fprintf(w, "An upgrade is scheduled for %s. The file does not hold it, so schedule it again in a cluster that imports the file.\n",
+			r.Scheduled.Format(time.RFC3339Nano))
+	}
 	if len(r.Rows) > 0 {
 		fmt.Fprintln(w, "\nTABLE\tKEYS")
 	}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/big"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,7 +30,7 @@ type importing struct {
 	Import  string   `placeholder:"FILE" help:"Start with the entries of an export, or of JSON lines or CSV. A name that ends in .gz or .zst is decompressed."`
 	Expect  []string `sep:"none" placeholder:"TOTAL=N" help:"Make no cluster unless the imported entries have just this total. Give one for each."`
 	Layout  []string `placeholder:"[TABLE=]N" help:"The layout of a table's rows in the file, or of its records, if its lines do not say. Exports of release 1.4.0 and before do not."`
-	Discard []string `placeholder:"TABLE@N" help:"Leave out these old rows, which a migration had kept."`
+	Discard []string `placeholder:"NAME" help:"Leave out old rows that a migration had kept, as TABLE@N, or a TABLE or timers.NAME that the rules lack."`
 	Rejects string   `placeholder:"FILE" help:"Write each bad row here, with its line and reason, and import the rest. Otherwise a bad row leaves no cluster."`
 
 	expected map[string]*big.Int
@@ -98,6 +99,7 @@ func (c *importing) fill(ctx context.Context, out *output, m *machine.Machine, l
 	if c.Rejects == "" {
 		err = c.read(ctx, out, m, loader, io.Discard)
 	} else {
+		removeDrafts(c.Rejects)
 		err = durable.OS.Replace(c.Rejects, 0o600, func(file *os.File) error {
 			rejects := bufio.NewWriter(file)
 			return errors.Join(c.read(ctx, out, m, loader, rejects), rejects.Flush())
@@ -110,6 +112,17 @@ func (c *importing) fill(ctx context.Context, out *output, m *machine.Machine, l
 	}
 	c.show(out, pause)
 	return c.verdict()
+}
+
+// removeDrafts removes what killed imports have left of a file of rejects, which holds subscribers' data.
+func removeDrafts(path string) {
+	folder := filepath.Dir(path)
+	names, _ := durable.OS.FS.List(folder) // Writing the file will fail in the same way.
+	for _, name := range names {
+		if strings.HasPrefix(name, filepath.Base(path)+durable.Unfinished+"-") {
+			os.Remove(filepath.Join(folder, name))
+		}
+	}
 }
 
 func (c *importing) read(ctx context.Context, out *output, m *machine.Machine, loader lifecycle.Loader, rejects io.Writer) error {
@@ -178,7 +191,7 @@ func (c *importing) show(out *output, pause bool) {
 		out.say("Fields that were left out are zero or empty: %s.", listCounts(s.Missing))
 	}
 	if len(s.OldRows) > 0 {
-		out.say("Old rows that an upgrade had kept stay only in the file: %s.", listCounts(s.OldRows))
+		out.say("The rows and timers that were discarded stay only in the file: %s.", listCounts(s.OldRows))
 	}
 	switch {
 	case pause:

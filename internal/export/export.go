@@ -31,6 +31,8 @@ type Summary struct {
 	Version uint32          `json:"version"`
 	Layout  uint32          `json:"layout"`
 	Digest  protocol.Digest `json:"digest"`
+	// Scheduled is the time of an upgrade that is still to come, which no line shows.
+	Scheduled time.Time `json:"scheduled,omitzero"`
 
 	Records   uint64 `json:"records"`         // one for each key, and so for each line
 	Converted uint64 `json:"converted"`       // of those, on the way
@@ -55,14 +57,16 @@ func Write(ctx context.Context, w io.Writer, state io.Reader, instant int64, com
 	defer listing.Close()
 	loader, unload := NewLoader(listing.Catalog.Level)
 	defer unload()
+	var scheduled time.Time
 	if s := listing.Catalog.Schedule; s.Pending() && s.Replaces == listing.Catalog.Active().Number {
+		scheduled = time.Unix(0, s.At).UTC()
 		instant = min(instant, s.At-1) // Later timers belong to a version that this state does not have.
 	}
 	instant = max(instant, listing.Time)
 	active := listing.Catalog.Active()
 	summary := &Summary{
 		Index: listing.Index, Time: time.Unix(0, listing.Time).UTC(), Version: active.Number, Layout: active.Description.Layout,
-		Digest: listing.Digest, Rows: map[string]uint64{}, Totals: map[string]*big.Int{},
+		Digest: listing.Digest, Scheduled: scheduled, Rows: map[string]uint64{}, Totals: map[string]*big.Int{},
 	}
 	for _, name := range active.Description.Totals {
 		summary.Totals[name] = new(big.Int)

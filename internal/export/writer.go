@@ -7,6 +7,8 @@ import (
 	"io"
 	"math/big"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -17,6 +19,7 @@ import (
 	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/schema"
 )
 
 // Compression is the suffix of a file's name. Any but these two means none.
@@ -29,7 +32,7 @@ const (
 )
 
 // CompressionOf returns the one that a file's name asks for.
-func CompressionOf(path string) Compression { return Compression(filepath.Ext(path)) }
+func CompressionOf(path string) Compression { return Compression(strings.ToLower(filepath.Ext(path))) }
 
 // Open returns the text of a file that has this compression.
 func (c Compression) Open(file io.Reader) (io.ReadCloser, error) {
@@ -37,7 +40,7 @@ func (c Compression) Open(file io.Reader) (io.ReadCloser, error) {
 	case Gzip:
 		return gzip.NewReader(file)
 	case Zstd:
-		decoder, err := zstd.NewReader(file)
+		decoder, err := zstd.NewReader(file, zstd.WithDecoderMaxWindow(1<<31)) // as zstd --long=31 writes
 		if err != nil {
 			return nil, err
 		}
@@ -57,6 +60,7 @@ type writer struct {
 	printer    *machine.Printer
 	settler    *machine.Settler
 	instant    int64
+	timerOrder string
 	counter    *machine.Counter
 	compressor compressor // or nil
 
@@ -75,7 +79,7 @@ func newWriter(c *lifecycle.Catalog, loader lifecycle.Loader, instant int64, com
 	var err error
 	w := &writer{
 		catalog: c, printer: machine.NewPrinter(c), settler: machine.NewSettler(c, loader), instant: instant,
-		counter: machine.NewCounter(c, loader, active.Number, active.Description.Totals),
+		counter: machine.NewCounter(c, loader, active.Number, active.Description.Totals), timerOrder: timerOrder(c),
 	}
 	switch compression {
 	case Gzip:
@@ -84,6 +88,20 @@ func newWriter(c *lifecycle.Catalog, loader lifecycle.Loader, instant int64, com
 		w.compressor, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	}
 	return w, err
+}
+
+// timerOrder returns the member that gives the order in which tied timers run, or "" if the active rules declare them in it.
+// Without it, a cluster that imported the file under those same rules would change that order.
+func timerOrder(c *lifecycle.Catalog) string {
+	ids := c.Binding(c.Active().Number).Timers
+	if slices.IsSorted(ids) {
+		return ""
+	}
+	var names []string
+	for _, id := range slices.Sorted(slices.Values(ids)) {
+		names = append(names, string(schema.AppendString(nil, c.Timers[id].Name)))
+	}
+	return `,"timer_order":[` + strings.Join(names, ",") + "]"
 }
 
 func (w *writer) close() {
@@ -134,6 +152,7 @@ func (w *writer) line(ctx context.Context, r table.Record) error {
 	if settled.Fuel > 0 { // The cluster has yet to store those steps, and a repair could change them.
 		w.text = append(w.text, `,"provisional":true`...)
 	}
+	w.text = append(w.text, w.timerOrder...)
 	w.text = append(w.printer.AppendLayouts(w.text, settled.Entry), "}\n"...)
 	return w.count(r, settled.Entry)
 }

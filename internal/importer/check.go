@@ -2,17 +2,14 @@ package importer
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"math/big"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"example.com/rulebook/api/feed"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/lifecycle"
@@ -28,44 +25,6 @@ const CheckMethod = "check_import"
 // mostRounds bounds how often the entries are checked. Rejecting one may spoil another, which refers to it.
 const mostRounds = 8
 
-// A roll lists the entries of one chunk.
-type roll struct {
-	packed []byte // for each, its line, its key's length and its key
-	faults []fault
-}
-
-// A fault is an entry that the rules reject.
-type fault struct {
-	key  []byte
-	line int
-	flaw error
-	text string
-}
-
-func newRoll(rows []row) *roll {
-	bytes := 0
-	for i := range rows {
-		bytes += protowire.SizeVarint(uint64(rows[i].Line)) + protowire.SizeBytes(len(rows[i].record.Key))
-	}
-	return &roll{packed: make([]byte, 0, bytes)}
-}
-
-func (r *roll) add(key []byte, line int) {
-	r.packed = protowire.AppendBytes(binary.AppendUvarint(r.packed, uint64(line)), key)
-}
-
-func (r *roll) entries() iter.Seq2[[]byte, int] {
-	return func(yield func([]byte, int) bool) {
-		for rest := r.packed; len(rest) > 0; {
-			line, n := binary.Uvarint(rest)
-			key, m := protowire.ConsumeBytes(rest[n:])
-			if rest = rest[n+m:]; !yield(key, int(line)) {
-				return
-			}
-		}
-	}
-}
-
 // check takes back the entries that the rules reject, until they reject none. That last round gives the totals.
 func (im *importer) check(ctx context.Context) error {
 	method := im.catalog.Active().Description.Find(CheckMethod)
@@ -77,15 +36,8 @@ func (im *importer) check(ctx context.Context) error {
 			return err
 		}
 		before := im.summary.Rejected
-		for _, r := range im.stored {
-			for _, f := range r.faults {
-				im.machine.Unimport(f.key)
-				im.summary.Entries--
-				if err := im.reject(f.line, f.flaw, f.text); err != nil {
-					return err
-				}
-			}
-			r.faults = nil
+		if err := im.takeBack(ctx); err != nil {
+			return err
 		}
 		if im.summary.Rejected == before {
 			return nil
@@ -102,8 +54,8 @@ func (im *importer) checkAll(ctx context.Context, asks bool) error {
 	for i := range checkers {
 		c := &checker{
 			Catalog: im.catalog, asks: asks, now: im.Now.UnixNano(), reader: im.machine.NewReader(), settler: machine.NewSettler(im.catalog, im.Loader),
-			counter: machine.NewCounter(im.catalog, im.Loader, im.catalog.Active().Number, totals), printer: machine.NewPrinter(im.catalog),
-			totals: make([]big.Int, len(totals)), overdue: make([]uint64, len(im.catalog.Timers)),
+			counter: machine.NewCounter(im.catalog, im.Loader, im.catalog.Active().Number, totals),
+			totals:  make([]big.Int, len(totals)), overdue: make([]uint64, len(im.catalog.Timers)),
 		}
 		checkers[i] = c
 		group.Go(func() (err error) {
@@ -142,7 +94,6 @@ type checker struct {
 	reader  *machine.Reader
 	settler *machine.Settler
 	counter *machine.Counter
-	printer *machine.Printer
 	totals  []big.Int
 	overdue []uint64 // by timer
 
@@ -159,25 +110,21 @@ func (c *checker) get(key []byte) (table.Record, bool) {
 }
 
 func (c *checker) checkRoll(r *roll) error {
-	for key, line := range r.entries() {
+	for e := range r.entries() {
 		c.read = c.read[:0]
-		stored, found := c.get(key)
+		stored, found := c.get(e.key)
 		if !found { // An earlier round rejected it.
 			continue
 		}
 		if err := c.entry.Decode(stored.Layout, stored.Value); err != nil {
 			return err
 		}
-		flaw, err := c.checkEntry(key)
+		flaw, err := c.checkEntry(e.key)
 		if err != nil {
 			return err
 		}
 		if flaw != nil {
-			text, err := c.printer.AppendEntry(feed.AppendKey([]byte("{"), key), &c.entry, stored.Layout)
-			if err != nil {
-				return err
-			}
-			r.faults = append(r.faults, fault{key, line, flaw, string(c.printer.AppendLayouts(text, &c.entry)) + "}"})
+			r.blame(e.place, flaw)
 		}
 	}
 	return nil

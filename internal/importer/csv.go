@@ -149,8 +149,9 @@ func appendCell(dst []byte, cell string, t *schema.Type) ([]byte, error) {
 
 type csvRows struct {
 	*sheet.Stream
-	line *place
-	key  int
+	line     *place
+	key      int
+	contents []sheet.Content // by column
 }
 
 func openCSV(in io.Reader, c *lifecycle.Catalog) (source, error) {
@@ -166,6 +167,7 @@ func openCSV(in io.Reader, c *lifecycle.Catalog) (source, error) {
 		return nil, err
 	}
 	headings, key := rows.Headings()
+	contents := make([]sheet.Content, len(headings))
 	for column, heading := range headings {
 		switch p := line.find(heading); {
 		case heading == "" || column == key && (p == nil || sheet.SameName(heading, "key")): // A field of that name is record.key.
@@ -178,18 +180,25 @@ func openCSV(in io.Reader, c *lifecycle.Catalog) (source, error) {
 			return nil, fmt.Errorf("the first column is %q, and it must be the key: put the key's column first, or call it key", heading)
 		default:
 			p.heading, p.column = heading, column
+			contents[column] = sheet.Content{Type: p.t, Optional: !p.isWithin(line.within[0])}
 		}
 	}
-	return &csvRows{rows, line, key}, line.prune()
+	return &csvRows{rows, line, key, contents}, line.prune()
 }
 
+func (p *place) isWithin(outer *place) bool {
+	return p == outer || p.parent != nil && p.parent.isWithin(outer)
+}
+
+func (c *csvRows) keyOf(r sheet.Row) string { return (&place{column: c.key}).cellIn(r.Cells) }
+
 func (c *csvRows) translator() translator {
-	check := c.Checker()
-	return func(dst []byte, r sheet.Row) ([]byte, error) {
+	checker := c.Checker(c.contents)
+	return func(dst []byte, r *row) (_ []byte, err error) {
 		if err := text.Check(append(dst, r.Text...)); err != nil {
 			return nil, fmt.Errorf("it %w", err)
 		}
-		if err := check(r); err != nil {
+		if r.doubts, err = checker.Check(r.Row); err != nil {
 			return nil, err
 		}
 		return c.line.appendMembers(schema.AppendString(append(dst, `{"key":`...), r.Cells[c.key]), r.Cells)

@@ -2,7 +2,7 @@
 //
 // Rows are parsed on all cores, and stored in the order of the file, so one file always has the same rejects.
 // The rules then check each entry with all the others in view, and count its shares of their totals.
-// Every row is either imported or rejected. Beside the state, only each row's key and line are held.
+// Every row is imported, rejected, or discarded on the operator's word. Beside the state, only each row's key and line are held.
 package importer
 
 import (
@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +32,7 @@ type Summary struct {
 	Overdue map[string]uint64 `json:"overdue,omitempty"`
 	// Missing counts how often each field, such as record.email, was left out, and so is zero.
 	Missing map[string]uint64 `json:"missing,omitempty"`
-	// OldRows counts, by table, those that were discarded.
+	// OldRows counts the rows and timers that were discarded, by their names in Discard.
 	OldRows map[string]uint64 `json:"old_rows,omitempty"`
 }
 
@@ -39,7 +40,7 @@ type Summary struct {
 type Reject struct {
 	Line   int    `json:"line"`
 	Reason string `json:"reason"`
-	// Row is the text of the file, or the entry as an export would have it if the rules rejected it.
+	// Row is the text of the file, or the entry as an export would have it if it was rejected once all rows were in.
 	Row string `json:"row"`
 }
 
@@ -49,7 +50,7 @@ type Options struct {
 	Now    time.Time // by which timers are overdue
 	// Layouts are the operator's word for those of the file's rows, by table. Only lines that name none need it.
 	Layouts map[string]uint32
-	// Discard names the tables of old rows, such as record@1, that may be left out.
+	// Discard names what may be left out: old rows such as record@1, and any table or timers.NAME that the rules lack.
 	Discard []string
 	// Reject and Progress are called on one goroutine at a time. An error from Reject ends the import.
 	Reject   func(Reject) error
@@ -63,13 +64,16 @@ type importer struct {
 	old     heirlooms
 	summary Summary
 	stored  []*roll
+	spoiled map[string]struct{} // the keys of bad rows that were never stored
 }
 
 // A row is one of the file, on its way.
 type row struct {
 	sheet.Row // of which JSON has only the line and the text
 	record    table.Record
+	doubts    []sheet.Doubt
 	flaw      error
+	badKey    string // its key, if it has a flaw
 }
 
 // A chunk is some rows that follow each other.
@@ -86,12 +90,16 @@ const (
 // Read imports a file into a machine that has applied no command. After an error, the machine is of no use.
 func Read(ctx context.Context, m *machine.Machine, file io.Reader, o Options) (*Summary, error) {
 	im := &importer{Options: o, machine: m, catalog: m.Catalog(), old: heirlooms{catalog: m.Catalog(), tables: map[string]heirloom{}}}
+	im.spoiled = map[string]struct{}{}
 	if err := checkGiven(im.catalog, o.Layouts); err != nil {
 		return nil, err
 	}
 	from, err := open(file, im.catalog)
 	if err == nil {
 		err = im.load(ctx, from)
+	}
+	if rows, isCSV := from.(*csvRows); err == nil && isCSV {
+		err = im.settleDoubts(ctx, rows.Verdicts())
 	}
 	if err == nil {
 		err = im.check(ctx)
@@ -130,7 +138,7 @@ func (im *importer) load(ctx context.Context, from source) error {
 		parsers[i] = p
 		group.Go(func() error {
 			for next := range unparsed {
-				p.parseAll(next.rows, asJSON)
+				p.parseAll(next.rows, asJSON, from.keyOf)
 				close(next.parsed)
 			}
 			return nil
@@ -178,16 +186,22 @@ func (im *importer) store(rows []row) error {
 	stored := newRoll(rows)
 	for i := range rows {
 		r := &rows[i]
-		if r.flaw == nil {
+		if _, spoiled := im.spoiled[string(r.record.Key)]; r.flaw == nil && spoiled {
+			r.flaw = errSpoiledKey
+		} else if r.flaw == nil {
 			r.flaw = im.machine.Import(r.record)
+		} else if r.flaw == errAllDiscarded {
+			continue
+		} else if r.badKey != "" {
+			im.spoiled[strings.Clone(r.badKey)] = struct{}{}
 		}
-		if errors.Is(r.flaw, machine.ErrOverQuota) || errors.Is(r.flaw, ErrOldRows) || errors.Is(r.flaw, ErrLayout) && im.summary.Entries == 0 { // The rest of the file would fare no better.
+		if im.endsAll(r.flaw) {
 			return fmt.Errorf("line %d: %w", r.Line, r.flaw)
 		}
 		if r.flaw == nil {
-			stored.add(r.record.Key, r.Line)
+			stored.add(r)
 			im.summary.Entries++
-		} else if err := im.reject(r.Line, r.flaw, r.Text); err != nil {
+		} else if err := im.reject(r.Line, r.flaw.Error(), r.Text); err != nil {
 			return err
 		}
 	}
@@ -196,7 +210,15 @@ func (im *importer) store(rows []row) error {
 	return nil
 }
 
-func (im *importer) reject(line int, flaw error, text string) error {
+var errSpoiledKey = errors.New("an earlier row has the same key, and was rejected")
+
+// endsAll reports whether the rest of the file would fare no better than a row with this flaw.
+func (im *importer) endsAll(flaw error) bool {
+	return errors.Is(flaw, machine.ErrOverQuota) || errors.Is(flaw, ErrOldRows) || errors.Is(flaw, ErrTimerOrder) ||
+		errors.Is(flaw, ErrLayout) && im.summary.Entries == 0
+}
+
+func (im *importer) reject(line int, reason, text string) error {
 	im.summary.Rejected++
-	return im.Reject(Reject{line, flaw.Error(), text})
+	return im.Reject(Reject{line, reason, text})
 }

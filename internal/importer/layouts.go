@@ -40,8 +40,10 @@ func (p *parser) checkNamed(name string, value []byte) error {
 		return p.nameOld(name, value)
 	}
 	id := p.FindTable(name)
-	if id < 0 {
-		return fmt.Errorf("the rules have no table %.60q", name)
+	if id < 0 && slices.Contains(p.options.Discard, name) {
+		return nil
+	} else if id < 0 {
+		return lacked("table", name, name)
 	}
 	if layout, err := strconv.ParseUint(string(value), 10, 32); err != nil || uint32(layout) != p.Tables[id].Layout {
 		return otherLayout(&p.Tables[id], string(value))

@@ -83,7 +83,7 @@ func (p *parser) nameOld(name string, quoted []byte) (err error) {
 	case slices.Contains(p.options.Discard, name):
 		return nil
 	case !p.isOld(name):
-		return fmt.Errorf("the rules have no table %.60q", name)
+		return lacked("table", name, name)
 	default:
 		if old, err = p.heirlooms.find(name, string(quoted)); err != nil {
 			return oldRowsError(name, err)
@@ -98,11 +98,23 @@ func (p *parser) nameOld(name string, quoted []byte) (err error) {
 	return nil
 }
 
-// discard passes over an old row, if the operator has said so.
-func (p *parser) discard(name string) error {
+var (
+	errNoType = errors.New("this line does not give their type, as no export of release 1.4.0 or before does, so export again with this release")
+	// errAllDiscarded is no flaw: the line has nothing else.
+	errAllDiscarded = errors.New("all of it was discarded")
+)
+
+// discards passes over a row or a timer that the rules lack, if the operator has said so.
+func (p *parser) discards(name string) bool {
 	if !slices.Contains(p.options.Discard, name) {
-		return oldRowsError(name, errors.New("this line does not give their type, as no export of release 1.4.0 or before does, so export again with this release"))
+		return false
 	}
 	p.oldRows[name]++
-	return nil
+	p.discarded = true
+	return true
+}
+
+// lacked is the error for a table or a timer that the rules lack. A cluster keeps those that its rules have left out, and exports them.
+func lacked(what, name, discard string) error {
+	return fmt.Errorf("the rules have no %s %.60q: declare it, or pass --discard %.70s to leave it out", what, name, discard)
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/schema"
+	"example.com/rulebook/internal/sheet"
 	"example.com/rulebook/internal/text"
 )
 
@@ -28,11 +29,14 @@ type parser struct {
 	heirlooms   *heirlooms
 	known       map[string]heirloom // of those
 	mayBeExport bool                // the file is JSON lines
+	timerOrder  string              // the latest that a line gave, and that the rules keep
 
 	// These are of the latest line.
 	entry                 entry.Entry
 	lacking               map[*schema.Field]uint64
-	named                 []uint8 // the tables whose layouts it names
+	named                 []uint8       // the tables whose layouts it names
+	listed                []entry.Timer // in its order
+	discarded             bool          // some of it
 	json, values, encoded []byte
 }
 
@@ -53,13 +57,16 @@ func (p *parser) use(c *lifecycle.Catalog) {
 	}
 }
 
-func (p *parser) parseAll(rows []row, asJSON translator) {
+func (p *parser) parseAll(rows []row, asJSON translator, keyOf func(sheet.Row) string) {
 	for i := range rows {
 		r := &rows[i]
-		line, err := asJSON(p.json[:0], r.Row)
+		line, err := asJSON(p.json[:0], r)
 		if r.flaw = err; err == nil {
 			p.json = line
 			r.record, r.flaw = p.parse(line)
+		}
+		if r.flaw != nil {
+			r.badKey = keyOf(r.Row)
 		}
 	}
 }
@@ -74,7 +81,7 @@ func (p *parser) parse(object []byte) (r table.Record, err error) {
 	}
 	p.entry.Reset()
 	clear(p.lacking)
-	p.values, p.named = p.values[:0], p.named[:0]
+	p.values, p.named, p.listed, p.discarded = p.values[:0], p.named[:0], p.listed[:0], false
 	if err := eachOf("layouts", l.layouts, p.checkNamed); err != nil {
 		return r, err
 	}
@@ -85,6 +92,9 @@ func (p *parser) parse(object []byte) (r table.Record, err error) {
 		return r, err
 	}
 	if err := eachOf("timers", l.timers, p.addTimer); err != nil {
+		return r, err
+	}
+	if err := p.checkTimerOrder(&l); err != nil {
 		return r, err
 	}
 	if err := p.checkOwners(); err != nil {
@@ -106,8 +116,8 @@ func (p *parser) parse(object []byte) (r table.Record, err error) {
 
 // A line is one of an export, taken apart. All but its key is JSON, or nil.
 type line struct {
-	key, record, tables, timers, layouts []byte
-	flat                                 bool // the record's fields were beside the key
+	key, record, tables, timers, layouts, timerOrder []byte
+	flat                                             bool // the record's fields were beside the key
 }
 
 // cutLine also takes a flat object, which has the record's fields beside its key.
@@ -115,7 +125,7 @@ func cutLine(object []byte) (l line, err error) {
 	if object[0] != '{' {
 		return l, errors.New("it is not a JSON object")
 	}
-	var key, exactKey, flat []byte
+	var key, exactKey, flat, provisional, stuck []byte
 	for name, value := range schema.Members(object) {
 		var part *[]byte
 		switch string(name) {
@@ -132,9 +142,11 @@ func cutLine(object []byte) (l line, err error) {
 		case `"layouts"`:
 			part = &l.layouts
 		case `"provisional"`:
-			continue
+			part = &provisional
 		case `"stuck"`:
-			return l, errors.New("it could not be converted when it was exported: repair it in that cluster, and export again")
+			part = &stuck
+		case `"timer_order"`:
+			part = &l.timerOrder
 		default:
 			flat = fmt.Appendf(flat, ",%s:%s", name, value)
 			continue
@@ -144,6 +156,12 @@ func cutLine(object []byte) (l line, err error) {
 		}
 		*part = value
 	}
+	if l.record == nil { // An export always has that, so these are a record's fields.
+		flat = appendMember(appendMember(appendMember(flat, "provisional", provisional), "stuck", stuck), "timer_order", l.timerOrder)
+		l.timerOrder = nil
+	} else if stuck != nil {
+		return l, errors.New("it could not be converted when it was exported: repair it in that cluster, and export again")
+	}
 	if flat != nil && l.record != nil {
 		return l, fmt.Errorf(`it has fields both in "record" and beside it: %.60s`, flat[1:])
 	} else if flat != nil {
@@ -152,6 +170,13 @@ func cutLine(object []byte) (l line, err error) {
 	}
 	l.key, err = parseKey(key, exactKey)
 	return l, err
+}
+
+func appendMember(members []byte, name string, value []byte) []byte {
+	if value == nil {
+		return members
+	}
+	return fmt.Appendf(members, ",%q:%s", name, value)
 }
 
 // parseKey takes a string, or a number in digits.
@@ -201,10 +226,12 @@ func (p *parser) addRow(name string, value []byte) (err error) {
 		return nil
 	case known && slices.Contains(p.named, old.id):
 		id = int(old.id)
+	case id < 0 && p.discards(name):
+		return nil
 	case id < 0 && p.isOld(name):
-		return p.discard(name)
+		return oldRowsError(name, errNoType)
 	case id < 0:
-		return fmt.Errorf("the rules have no table %.60q", name)
+		return lacked("table", name, name)
 	}
 	if _, given := p.entry.Row(uint8(id)); given {
 		return fmt.Errorf("the table %s is given twice", name)
@@ -226,9 +253,11 @@ const wireSlack = 32
 
 // addTimer takes one that had failed as merely overdue, since the version that it names is another cluster's.
 func (p *parser) addTimer(name string, value []byte) error {
-	id := slices.IndexFunc(p.Timers, func(t lifecycle.Timer) bool { return t.Name == name })
-	if id < 0 {
-		return fmt.Errorf("the rules have no timer %.60q", name)
+	id := p.findTimer(name)
+	if id < 0 && p.discards("timers."+name) {
+		return nil
+	} else if id < 0 {
+		return lacked("timer", name, "timers."+name)
 	}
 	var timer struct{ Due string }
 	err := json.Unmarshal(value, &timer)
@@ -240,7 +269,8 @@ func (p *parser) addTimer(name string, value []byte) error {
 	case p.entry.Timer(uint8(id)).Due != 0:
 		return fmt.Errorf("the timer %s is given twice", name)
 	default:
-		p.entry.SetTimer(entry.Timer{ID: uint8(id), Due: due})
+		p.listed = append(p.listed, entry.Timer{ID: uint8(id), Due: due})
+		p.entry.SetTimer(p.listed[len(p.listed)-1])
 		return nil
 	}
 }
@@ -274,7 +304,9 @@ func (p *parser) checkOwners() error {
 			return err
 		}
 	}
-	if p.entry.Empty() {
+	if p.entry.Empty() && p.discarded {
+		return errAllDiscarded
+	} else if p.entry.Empty() {
 		return errors.New("it has a key, and nothing to store under it")
 	}
 	return nil

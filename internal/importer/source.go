@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,9 +20,12 @@ type source interface {
 	Next() (sheet.Row, error)
 	// translator returns a function for one goroutine, which appends a row as a line of an export.
 	translator() translator
+	// keyOf returns that of a bad row, or "" if even that cannot be read.
+	keyOf(r sheet.Row) string
 }
 
-type translator func(dst []byte, r sheet.Row) ([]byte, error)
+// A translator also gives the row its doubts.
+type translator func(dst []byte, r *row) ([]byte, error)
 
 const (
 	headBytes = 4 << 10
@@ -43,21 +47,29 @@ func open(file io.Reader, c *lifecycle.Catalog) (source, error) {
 		return nil, err
 	}
 	start := bytes.TrimSpace(head)
+	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
 	switch {
 	case text.CheckUncompressed(head) != nil:
 		return nil, fmt.Errorf("it %w. Only a name that ends in .gz or .zst is decompressed", text.CheckUncompressed(head))
-	case bytes.IndexByte(head, 0) >= 0:
+	case bytes.IndexByte(firstLine, 0) >= 0 || bytes.HasPrefix(head, []byte("\n\x00")): // A later one spoils only its row.
 		return nil, fmt.Errorf("it %w", text.Check(head))
 	case len(start) == 0 && err == io.EOF:
 		return nil, errors.New("it is empty")
 	case bytes.HasPrefix(start, []byte("[")) && bytes.HasPrefix(bytes.TrimSpace(start[1:]), []byte("{")):
 		return nil, errors.New("it is one JSON list: write each entry on a line of its own, as `jq -c '.[]'` does")
+	case bytes.HasPrefix(start, []byte("{")) && bytes.Contains(firstLine, []byte("}\r{")):
+		return nil, errors.New("its lines end in a carriage return alone: save it with LF or CRLF")
 	case bytes.HasPrefix(start, []byte("{")):
 		lines := bufio.NewScanner(in)
 		lines.Buffer(make([]byte, 1<<20), mostLineBytes)
 		return &jsonLines{lines: lines, encoding: encoding}, nil
 	}
-	return openCSV(in, c)
+	jsonBelow := bytes.Contains(start, []byte("\n{\""))
+	rows, err := openCSV(in, c)
+	if errors.Is(err, sheet.ErrNoHeader) && jsonBelow {
+		return nil, errors.New("it has other text above its JSON lines, which can have no title or comment: remove that")
+	}
+	return rows, err
 }
 
 type jsonLines struct {
@@ -79,11 +91,26 @@ func (j *jsonLines) Next() (sheet.Row, error) {
 }
 
 func (j *jsonLines) translator() translator {
-	return func(dst []byte, r sheet.Row) ([]byte, error) {
+	return func(dst []byte, r *row) ([]byte, error) {
 		dst = append(dst, strings.TrimSpace(r.Text)...)
 		if err := text.CheckPairs(j.encoding, dst); err != nil {
 			return nil, fmt.Errorf("it %w", err)
 		}
 		return dst, nil
 	}
+}
+
+// keyOf reads as far as the line is JSON.
+func (j *jsonLines) keyOf(r sheet.Row) string {
+	members, found := json.NewDecoder(strings.NewReader(r.Text)), map[json.Token]json.RawMessage{}
+	for token, err := members.Token(); token == json.Delim('{') && err == nil && members.More(); {
+		var name json.Token
+		var value json.RawMessage
+		if name, err = members.Token(); err == nil {
+			err = members.Decode(&value)
+			found[name] = value
+		}
+	}
+	key, _ := parseKey(found["key"], found["key_base64"])
+	return string(key)
 }

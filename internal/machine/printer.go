@@ -12,14 +12,14 @@ import (
 	"example.com/rulebook/internal/schema"
 )
 
-// A Printer writes entries as JSON, on one goroutine. It orders tables and timers by name, since their ids depend on the cluster's past.
+// A Printer writes entries as JSON, on one goroutine. It orders tables by name, since their ids depend on the cluster's past.
+// Timers keep the order of their ids, in which they run when they are due together. An import relies on that.
 type Printer struct {
 	catalog *lifecycle.Catalog
 	readers map[*schema.Type]*schema.Record
 	names   []string // of the tables
 	layouts []string // what AppendLayouts says of each
 	rows    []entry.Row
-	timers  []entry.Timer
 }
 
 // NewPrinter returns one for the entries of a catalog.
@@ -108,11 +108,7 @@ func (p *Printer) appendTimers(dst []byte, timers []entry.Timer) []byte {
 		return dst
 	}
 	before := `,"timers":{`
-	p.timers = append(p.timers[:0], timers...)
-	slices.SortFunc(p.timers, func(a, b entry.Timer) int {
-		return strings.Compare(p.catalog.Timers[a.ID].Name, p.catalog.Timers[b.ID].Name)
-	})
-	for _, t := range p.timers {
+	for _, t := range timers {
 		dst = schema.AppendString(append(dst, before...), p.catalog.Timers[t.ID].Name)
 		dst = append(time.Unix(0, t.Due).UTC().AppendFormat(append(dst, `:{"due":"`...), time.RFC3339Nano), '"')
 		if t.Failed {

@@ -103,6 +103,8 @@ func parseScalar(text string, t *schema.Type, mark rune) (bits uint64, err error
 	switch {
 	case text == "":
 		return 0, errors.New("is empty: write 0, if that is meant")
+	case !ok && (strings.HasPrefix(text, "(") || strings.ContainsAny(text, "-−") || strings.HasSuffix(text, "R")): // as in 5 DR
+		return 0, errors.New("is not a number: write only its digits, after a minus sign if it is negative")
 	case !ok:
 		return 0, errors.New("is not a number: write only its digits, with no unit or formula")
 	case t.Kind == schema.Float64:

@@ -125,72 +125,9 @@ var (
 
 func namesSum(key string) bool { return !allDigits(key) && sumForm.MatchString(fold(key)) }
 
-// checkCommas refuses a row in which a decimal comma may have put a number's fraction into the text beside it, as in 44,0,5.
-// That is likely if other rows leave out their last cells, if the number is 0 and only zeros have digits beside them, or if words belong beside it.
-func (h *header) checkCommas(lines []line, row *schema.Type) error {
-	if h.separator != ',' {
-		return nil
-	}
-	var numeric []int
-	for field, column := range h.columns {
-		if row.Fields[field].Type.Kind != schema.String {
-			numeric = append(numeric, column)
-		}
-	}
-	shortest := h.width
-	for _, l := range lines {
-		shortest = min(shortest, len(l.written))
-	}
-	for _, column := range numeric {
-		if slices.Contains(numeric, column+1) {
-			continue
-		}
-		var split []line
-		for _, l := range lines {
-			if spellOneNumber(cellAt(l.written, column), cellAt(l.written, column+1)) {
-				split = append(split, l)
-			}
-		}
-		onlyZeros := !slices.ContainsFunc(lines, func(l line) bool { return allDigits(cellAt(l.written, column+1)) && l.cells[column] != "0" })
-		takesFractions := row.Fields[slices.Index(h.columns, column)].Type.Kind == schema.Float64
-		if len(split) == len(lines) && !takesFractions {
-			onlyZeros = false // Neither the type nor another row suggests a fraction.
-		}
-		hasWords := columnHas(lines, column+1, unicode.IsLetter)
-		forWords := proseHeading.MatchString(fold(cellAt(h.headings, column+1))) || takesFractions && hasWords
-		hasPoints := columnHas(lines, column, func(r rune) bool { return r == '.' })
-		for _, l := range split {
-			beside := l.cells[column+1]
-			if onlyZeros || forWords && (!hasPoints || len(beside) < 3) || (forWords || hasWords) && thousands.MatchString(beside) || len(l.written) > shortest {
-				return fmt.Errorf(`row %d: %s,%s may be one number; write "%[2]s,%[3]s" if it is, and %[2]s,"%[3]s" if it is two cells`, l.number, l.cells[column], l.cells[column+1])
-			}
-		}
-	}
-	return nil
-}
-
-var (
-	proseHeading = regexp.MustCompile(`^(note|comment|remark|description)s?$`)
-	currency     = regexp.MustCompile(` ?([A-Z]{3}|\p{Sc}) *$`)
-	thousands    = regexp.MustCompile(`^\d{3}(\.|$)`)
-)
-
-// spellOneNumber takes two neighbouring cells as they were written.
-func spellOneNumber(first, second string) bool {
-	if strings.TrimSpace(first) == "" || second == "" || !allDigits(second[:1]) {
-		return false
-	}
-	_, ok := splitNumber(strings.TrimSpace(first + "," + currency.ReplaceAllString(second, "")))
-	return ok
-}
-
 // isDitto reports whether a quoted cell is all that lies between two cells which hold only a quotation mark.
 func (h *header) isDitto(written string) bool {
 	inside, quoted := strings.CutPrefix(strings.Trim(written, " "), `"`)
 	inside, ends := strings.Trim(strings.TrimSuffix(inside, `"`), " "), "\n"+string(h.separator)
 	return quoted && strings.Contains(inside, "\n") && strings.Contains(ends, inside[:1]) && strings.Contains(ends, inside[len(inside)-1:])
-}
-
-func columnHas(lines []line, column int, character func(rune) bool) bool {
-	return slices.ContainsFunc(lines, func(l line) bool { return strings.ContainsFunc(cellAt(l.cells, column), character) })
 }

@@ -53,7 +53,7 @@ var errStrayQuote = errors.New(`a quotation mark is out of place or never closed
 // inRow says where a fault is. errors.Unwrap gives it back.
 func inRow(number int, fault error) error { return fmt.Errorf("row %d: %w", number, fault) }
 
-// row passes over one line of a row that is malformed.
+// row passes over one line of a row that is malformed, and returns the cells before its fault.
 func (g *grid) row() ([]string, error) {
 	if g.rest == "" {
 		return nil, io.EOF
@@ -65,7 +65,7 @@ func (g *grid) row() ([]string, error) {
 		text, rest := g.cutCell(g.rest)
 		if rest != "" && rest[0] != '\n' && rune(rest[0]) != g.separator {
 			_, g.rest, _ = strings.Cut(start, "\n")
-			return nil, inRow(g.number, errStrayQuote)
+			return cells, inRow(g.number, errStrayQuote)
 		}
 		cells = append(cells, unshield(text))
 		g.written, g.rest = append(g.written, g.rest[:len(g.rest)-len(rest)]), rest

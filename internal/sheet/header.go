@@ -18,8 +18,26 @@ type header struct {
 	headings []string
 	at       int // its row's number
 	width    int
-	key      int   // the first column that has a heading
-	columns  []int // of each field
+	key      int       // the first column that has a heading
+	columns  []int     // of each field
+	contents []Content // by column
+}
+
+// Content is what a column holds.
+type Content struct {
+	Type     *schema.Type // nil if it is no field's
+	Optional bool         // a row may leave it empty, whatever its type
+}
+
+func (c Content) isText() bool { return c.Type != nil && c.Type.Kind == schema.String }
+
+func (c Content) isScalar() bool { return c.Type != nil && c.Type.Kind <= schema.Float64 }
+
+func (h *header) contentOf(column int) Content {
+	if column >= len(h.contents) {
+		return Content{}
+	}
+	return h.contents[column]
 }
 
 // headerWithin is how many rows, empty ones aside, are searched for the header.

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -19,7 +20,25 @@ var (
 	errorValue = regexp.MustCompile(`^#(?:N/[AD]|NV|[¡¿]?\p{Lu}[\p{Lu}/0_]+[!?]|##+)$`)
 	// wideNumber has digits from a keyboard for Chinese or Japanese, which look like those of ASCII.
 	wideNumber = regexp.MustCompile(`^[+＋]?\d*[０-９][\d０-９]*$`)
+	// formattedID is a long number in a format that no one would type for text. Dots and spaces are left out: addresses and phones have them.
+	formattedID = regexp.MustCompile(`^[1-9](?:\d{0,2}(?:,\d{3}){2,}(?:\.0+)?|\d{6,}[.,]0+)$`)
 )
+
+// checkText refuses a field of text that a spreadsheet has changed, unless it is marked as text. Its error goes on from the cell.
+func checkText(cell, written string) error {
+	const advice = "; format the column as text and enter it again, or put ' before it if the text is just that"
+	switch {
+	case cell == "" || cell[0] != '#' && !allDigits(cell[:1]) || allDigits(cell) || isShielded(written):
+		return nil
+	case errorValue.MatchString(cell):
+		return errors.New("which is a spreadsheet's error" + advice)
+	case roundedKey.MatchString(cell):
+		return errors.New("so a spreadsheet has rounded it" + advice)
+	case formattedID.MatchString(cell):
+		return errors.New("so a number format has changed it" + advice)
+	}
+	return nil
+}
 
 // checkKeyFormats refuses a key that a number format may have changed, as from 4477 to 4,477 or 4477.00, since it would match no lookup.
 // It passes one that is marked as text, or whose marks also occur in a key that no such format gives.

@@ -36,10 +36,14 @@ func Read(file []byte, row *schema.Type) (s *Sheet, unused []string, err error) 
 	if len(keyColumn) > MaxKeyBytes {
 		return nil, nil, fmt.Errorf("row %d: the first heading takes over %d bytes", h.number, MaxKeyBytes)
 	}
+	h.contents = make([]Content, len(h.headings))
+	for i, f := range row.Fields {
+		h.contents[h.columns[i]].Type = f.Type
+	}
 	lines, err := h.readLines()
 	if err == nil {
 		err = cmp.Or(h.checkTitle(lines, row), h.checkAbove(text, lines, row), checkSums(lines),
-			h.checkKeyFormats(lines), h.checkRemarks(lines), h.checkCommas(lines, row))
+			h.checkKeyFormats(lines), h.checkRemarks(lines), h.checkCommas(lines))
 	}
 	if err == nil {
 		err = h.packLines(lines, row)
@@ -83,6 +87,7 @@ func (h *header) readLines() (lines []line, err error) {
 
 var roundedKey = regexp.MustCompile(`^\d([.,]\d+[eE]\+?|[eE]\+)\d+$`)
 
+// checkCells has the checks that need only the latest row, for sheets and streams alike.
 func (h *header) checkCells(cells []string) error {
 	for i, cell := range cells {
 		if cell != "" && cellAt(h.headings, i) == "" {
@@ -90,6 +95,11 @@ func (h *header) checkCells(cells []string) error {
 		}
 		if (i == h.key || slices.Contains(h.columns, i)) && strings.Contains(cell, "\uFFFD") {
 			return fmt.Errorf("column %d holds %.40q, in which a character was lost when its encoding was changed; type it again", i+1, cell)
+		}
+		if i != h.key && h.contentOf(i).isText() {
+			if err := checkText(cell, h.written[i]); err != nil {
+				return fmt.Errorf("%s is %.40q, %w", h.headings[i], cell, err)
+			}
 		}
 	}
 	switch key := cellAt(cells, h.key); {
@@ -125,7 +135,7 @@ func cellAt(cells []string, column int) string {
 }
 
 func (h *header) packLines(lines []line, row *schema.Type) (err error) {
-	cells, texts, mark := newCells(row), make([]string, len(row.Fields)), h.decimalMark(lines, row)
+	cells, texts, mark := newCells(row), make([]string, len(row.Fields)), h.decimalMark(lines)
 	var value []byte
 	for i := range lines {
 		l := &lines[i]
@@ -140,25 +150,14 @@ func (h *header) packLines(lines []line, row *schema.Type) (err error) {
 	return nil
 }
 
-// decimalMark returns the one that the file's clear fractions have, or 0 if there is no telling.
-// The separator says nothing: spreadsheets write either mark with either.
-func (h *header) decimalMark(lines []line, row *schema.Type) (mark rune) {
-	for field, column := range h.columns {
-		if row.Fields[field].Type.Kind != schema.Float64 {
-			continue
-		}
-		for _, l := range lines {
-			n, ok := splitNumber(cellAt(l.cells, column))
-			switch {
-			case !ok || n.mark == 0 || n.doubtful:
-			case mark != 0 && mark != n.mark:
-				return 0
-			default:
-				mark = n.mark
-			}
+func (h *header) decimalMark(lines []line) rune {
+	s := h.newSurvey()
+	for _, c := range s.numbers {
+		for i := 0; c.takesFractions && i < len(lines); i++ {
+			s.addMark(cellAt(lines[i].cells, c.column))
 		}
 	}
-	return mark
+	return s.decimalMark()
 }
 
 func sortLines(lines []line) error {

@@ -18,6 +18,8 @@ type Stream struct {
 	cut   bool      // the last piece ended in a carriage return
 	line  int       // on which the next row begins
 	above []Row
+
+	checkers []*Checker
 }
 
 // A Row is one of a Stream.
@@ -147,28 +149,14 @@ func (s *Stream) Next() (row Row, err error) {
 	return row, nil
 }
 
-// Checker returns a function that says why a row cannot be trusted, or returns nil. One goroutine may use it, beside Next.
-func (s *Stream) Checker() func(Row) error {
-	h := header{grid: grid{separator: s.separator}, headings: s.headings, width: s.width, key: s.key, columns: s.columns}
-	return func(r Row) error {
-		h.written = r.written
-		if r.err != nil {
-			return r.err
-		}
-		if err := h.checkCells(r.Cells); err != nil {
-			return err
-		}
-		key := r.Cells[h.key]
-		if namesSum(key) && !isShielded(r.written[h.key]) {
-			return fmt.Errorf(`%q looks like a sum of the other rows; remove it, or write ="%[1]s" if the key is just that`, key)
-		}
-		return errors.Unwrap(h.checkKeyFormats([]line{{key: key, written: r.written}}))
-	}
-}
-
 // AppendScalar appends a cell that holds a bool or a number as JSON. Its error goes on from the column's name.
+// It takes 1.234 and 1,234 for fractions, which holds only if their [Doubt] is cleared.
 func AppendScalar(dst []byte, cell string, t *schema.Type) ([]byte, error) {
-	bits, err := parseScalar(cell, t, 0)
+	mark := '.'
+	if strings.Contains(cell, ",") {
+		mark = ','
+	}
+	bits, err := parseScalar(cell, t, mark)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("is %.40q, which %w", cell, err)

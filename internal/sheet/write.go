@@ -67,7 +67,7 @@ func (s *Sheet) CSV() []byte {
 func (s *Sheet) mayEndNumber(field int, digits string) bool {
 	return slices.ContainsFunc(s.Row.Fields[:field], func(f schema.Field) bool {
 		return f.Type.Kind == schema.Float64 ||
-			f.Type.Kind != schema.String && (thousands.MatchString(digits) || proseHeading.MatchString(fold(s.Row.Fields[field].Name)))
+			f.Type.Kind != schema.String && (isThousands(digits) || proseHeading.MatchString(fold(s.Row.Fields[field].Name)))
 	})
 }
 

@@ -26,6 +26,7 @@ var (
 	Cards   = sdk.NewTable[Card]("card", 1)
 	Visits  = sdk.NewList[Visit](Members, "visits", 1, 100)
 	Renew   = Members.Timer("renew")
+	Lapse   = Members.Timer("lapse")
 )
 
 func check(v sdk.View[Member], args struct{ Key string }) (none struct{}, _ error) {
@@ -49,7 +50,7 @@ func init() {
 		Name: "club", Layout: 1,
 		Methods: []sdk.Method[Member]{sdk.Read("check_import", "", check)},
 		Parts: []sdk.Part{Cards, Visits, Renew.Runs(func(e sdk.Entry) { Members.Delete(e) }),
-			Members.Total("money", func(m *Member) int64 { return m.Balance })},
+			Lapse.Runs(func(sdk.Entry) {}), Members.Total("money", func(m *Member) int64 { return m.Balance })},
 	})
 }
 
