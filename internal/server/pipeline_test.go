@@ -72,7 +72,7 @@ func TestACallThatWaitedInAPipelineCannotBeDated(t *testing.T) {
 							want = "age is unknown"
 						}
 						if !strings.Contains(string(body), want) {
-							t.Fatalf("call %d got %s, want %s", i, body, want)
+							t.Errorf("call %d got %s, want %s", i, body, want)
 						}
 					}
 				})

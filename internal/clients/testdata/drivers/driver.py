@@ -219,9 +219,9 @@ class Driver:
         assert reader.result() and os.waitpid(child, 0)[1] == 0
 
 
-def look_up(host: Any, port: int, real: Any = socket.getaddrinfo, **options: Any) -> Any:
-    names = ["127.0.0.2", "127.0.0.1"] if host == b"till_1.test." else [host]
-    return [entry for name in names for entry in real(name, port, **options)]
+def look_up(host: Any, *rest: Any, real: Any = socket.getaddrinfo, **options: Any) -> Any:
+    names = ["127.0.0.2", "127.0.0.1"] if host in ("till_1.test.", b"till_1.test.") else [host]
+    return [entry for name in names for entry in real(name, *rest, **options)]
 
 
 def obey(driver: Driver, command: str, *words: str) -> object:
