@@ -29,3 +29,15 @@ Our first plan was to blame a replica only after one try had waited a whole pati
 
 A call counts its failures by site and role, and goes to the group with the fewest. So it reaches a voter at its second try, and another site at its third, however large the fleet.
 The price is that one failed replica can send a single call to another site, although a neighbour serves. The next call takes the neighbour.
+
+## Figures
+
+These are from four cores of a machine with a load average of 40 to 80, so small differences mean nothing.
+
+| Case | Release 1.5.0 | Now |
+|---|---|---|
+| Python's processor time for a payment, with 32 threads, in three runs | 415 to 488 µs | 441 to 512 µs |
+| Java's | 434 to 685 µs | 499 to 708 µs |
+| TypeScript at 1,700 calls a second, from 2 s after a pause of 3 s | It did not recover | All answered |
+| TypeScript at 3,500 calls a second, where 2,560 fit | Not run | About 2,300 answered, the rest refused, none unknown |
+| Java with 600 threads and timeouts of 2 s, after a pause of 3 s | It recovered within 5 s | It recovered within 5 s |
