@@ -355,7 +355,8 @@ func (u *upgrade) follow(ctx context.Context) error {
 		return err
 	}
 	earlier := func(m *api.Migration) bool {
-		return m.Version < u.Version && !slices.ContainsFunc(versions, func(v *api.Version) bool { return v.Number == m.Version && v.Module == u.Module })
+		sameModule := slices.ContainsFunc(versions, func(v *api.Version) bool { return v.Number == m.Version && v.Module == u.Module })
+		return m.Version < u.Version && !(sameModule && status.Converts(m.Doing))
 	}
 	for ; ; sleep(ctx, migrationPoll) {
 		state, err := u.look(ctx)

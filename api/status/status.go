@@ -4,6 +4,7 @@ package status
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/rulebook/api/protocol"
@@ -297,3 +298,6 @@ func (s *Status) Votes() bool {
 
 // UnnotedMachine stands in Status.LeftWitness for a disk that may or may not have moved.
 const UnnotedMachine = "any other machine that an earlier release ran it on"
+
+// Converts reports whether a pass that is doing something, as Migration.Doing says, is a migration and not just a job or a drop.
+func Converts(doing string) bool { return doing == "" || strings.HasPrefix(doing, "migrating ") }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
@@ -107,7 +106,7 @@ func warnOfDroppedRepair(ctx context.Context, cluster *client.Client, o client.O
 	if at < 0 {
 		return err
 	}
-	if m := o.Migration; m != nil && m.Version > o.Fallback.Number && converts(m) {
+	if m := o.Migration; m != nil && m.Version > o.Fallback.Number && status.Converts(m.Doing) {
 		out.say("Version %d repaired the conversion of the running migration. After a rollback: %s.", m.Version, status.RepairAdvice)
 		return nil
 	}
@@ -117,11 +116,6 @@ func warnOfDroppedRepair(ctx context.Context, cluster *client.Client, o client.O
 			"Later timers run the code of version %d.", versions[at].Number, o.Fallback.Number)
 	}
 	return err
-}
-
-// converts tells a change of layout from a job or a drop.
-func converts(m *client.Migration) bool {
-	return m.Doing == "" || strings.HasPrefix(m.Doing, "migrating ")
 }
 
 // spareSchedule fails if another version would void a scheduled upgrade, unless that is forced.

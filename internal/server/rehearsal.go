@@ -186,10 +186,11 @@ func (s *Server) getRehearsal(r *http.Request) (any, *api.Refusal) {
 	if refusal := s.mayHaveRecords(connOfRequest(r)); refusal != nil {
 		return nil, refusal
 	}
-	if own := s.backend.Status(); !s.surveyor.Refresh(r.Context(), &own, &s.plans) {
+	own := s.backend.Status()
+	if !s.surveyor.Refresh(r.Context(), &own, &s.plans) {
 		return nil, &api.Refusal{Code: api.CodeNoMajority, Message: "too few voters answer, so this replica cannot tell which rehearsal was the latest", Retryable: true}
 	}
-	held := s.plans.Held()
+	held := s.plans.Held(own.Time)
 	if refusal := s.mayHaveRecords(connOfRequest(r)); refusal != nil {
 		return nil, refusal
 	}
@@ -199,7 +200,7 @@ func (s *Server) getRehearsal(r *http.Request) (any, *api.Refusal) {
 // getHeldPlan gives another replica this one's plan, if that is later than a time in nanoseconds.
 func (s *Server) getHeldPlan(r *http.Request) (any, *api.Refusal) {
 	after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64) // Without it, any plan is later.
-	if held := s.plans.Held(); held != nil && held.Time.UnixNano() > after {
+	if held := s.plans.Held(s.backend.Status().Time); held != nil && held.Time.UnixNano() > after {
 		return held, nil
 	}
 	return nil, nil

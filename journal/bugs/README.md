@@ -56,12 +56,14 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An archive was reported as behind for ever, once its archiver had changed its name](an-archive-is-behind-once-its-archiver-changes-name.md)
 - [An edited file of calls ran again under a colleague's name](an-edited-file-runs-again-under-another-name.md)
 - [A killed voter was not excused, if the leader had no link to it just then](an-ending-that-the-leader-missed.md)
+- [An erased subscriber stayed in a rehearsal's plan, and in a job's arguments](an-erased-subscriber-stays-in-a-plan.md)
 - [An import misread an export of another layout with the same fields](an-export-of-another-layout-is-misread.md)
 - [An interrupted import blamed its file](an-interrupted-import-blames-its-file.md)
 - [An archiver that was too old spoilt the archive](an-old-archiver-spoils-the-archive.md)
 - [An overshoot is billed on a neighbour's terms](an-overshoot-is-billed-on-a-neighbours-terms.md)
 - [An overshoot lets a top-up be granted twice](an-overshoot-lets-a-top-up-be-granted-twice.md)
 - [An overshoot takes an overtaken report's cover](an-overshoot-takes-an-overtaken-reports-cover.md)
+- [An upgrade waited for good for a paused job](an-upgrade-waits-for-a-paused-job.md)
 - [`--answers` could name the file of calls, and spoil it](answers-are-added-to-the-file-of-calls.md)
 - [An archive began while the smallest voter was down, and new records were then refused](archive-begins-without-the-small-voter.md)
 - [`feed --archive --until now` ended wherever a stalled archive did](archive-feed-ignores-until-now.md)
@@ -184,6 +186,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [After a power cut, an excused voter that showed itself for a moment stopped the cluster](excused-voter-shows-up-after-a-power-cut.md)
 - [Expired receipts were freed by count, so their memory outgrew the quota](expired-receipts-outgrow-their-quota.md)
 - [An export did not mark the lines that rested on its own steps](export-does-not-mark-steps-that-it-ran.md)
+- [An export could not be imported under its own rules, if they had left out a table or a timer](export-with-abandoned-parts-cannot-be-imported.md)
 - [The Kafka exporter said nothing while its archive's folder hung](exporter-is-silent-about-a-hung-archive.md)
 - [An exporter overwrote a topic's note that it could not read](exporter-overwrites-a-note-that-it-could-not-read.md)
 - [A failed probation paused an unrelated job](failed-probation-pauses-a-job.md)
@@ -255,6 +258,14 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A read of its log that hung froze the replica](hung-read-freezes-a-replica.md)
 - [An idle Go client that was away from its first choice kept the log growing](idle-client-away-from-home-keeps-pinging.md)
 - [A report of nothing leaves the other gateway's grant reserved](idle-report-leaves-a-stale-grant.md)
+- [After an export and an import, timers that were due together ran in another order](import-changes-the-order-of-tied-timers.md)
+- [An import took a balance of 1,500 for 1](import-cuts-a-number-at-its-comma.md)
+- [A flat JSON line lost its field `provisional`](import-drops-a-field-called-provisional.md)
+- [An import whose rows the rules rejected took over four times the memory](import-holds-every-rejected-entry.md)
+- [An import rejected every entry that had a row with no fields](import-rejects-a-row-of-no-fields.md)
+- [An import stored a number that a spreadsheet had rounded](import-stores-a-rounded-number.md)
+- [An import took a row of totals for an account, and misread quotes and apostrophes](import-takes-rows-that-are-meant-otherwise.md)
+- [An import took the second row of a key whose first row was malformed](import-takes-the-second-row-of-a-key.md)
 - [The mirror gave an imported total for any time since 1970](imported-totals-reach-back-to-1970.md)
 - [The Java client invented a zero for a required argument](java-client-invents-zeros.md)
 - [The Java client opened no new connection after a balancer failed over](java-client-keeps-a-dead-pool.md)

@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/status"
 )
 
 const mostPlanBytes = 4 << 20
+
+// planLasts is in logged time. A plan quotes real records, which may have been erased since.
+const planLasts = 24 * time.Hour
 
 // Plans holds the plan of the latest rehearsal that a replica has heard of.
 //
@@ -29,10 +33,13 @@ func (p *Plans) Keep(offered *plan.Plan) {
 	}
 }
 
-// Held returns the plan that is held, or nil.
-func (p *Plans) Held() *plan.Plan {
+// Held returns the plan that is held, or nil if there is none or it has expired by some time.
+func (p *Plans) Held(now time.Time) *plan.Plan {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.held != nil && now.Sub(p.held.Time) > planLasts {
+		p.held = nil
+	}
 	return p.held
 }
 
@@ -41,7 +48,7 @@ func (s *Surveyor) Refresh(ctx context.Context, own *status.Status, plans *Plans
 	ctx, done := context.WithTimeout(ctx, surveyWithin)
 	defer done()
 	var after int64
-	if held := plans.Held(); held != nil {
+	if held := plans.Held(own.Time); held != nil {
 		after = held.Time.UnixNano()
 	}
 	answers := make(chan error, len(own.Peers))
