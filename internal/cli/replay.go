@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/export"
@@ -45,7 +46,7 @@ type replayCommand struct {
 func (*replayCommand) Help() string {
 	return `It runs the archive's calls again at their logged times, as if a version had had other rules, and goes on through all later versions to the end of the archive. Then it says what each key would have of each total, less what it has. It needs no cluster, and changes nothing. It takes as much memory as a replica, and the entries that differ.
 
-Only the calls that were ok run again, since nobody got the others' service. A key is in doubt if such a call would have been declined, or a timer would have emitted other events. Those keys are listed for a person, and get no refund.
+Only the calls that were ok run again, since nobody got the others' service. A key is in doubt if such a call would have been declined, a timer would have taken another turn, or some of what it is owed has left it. Those keys are listed for a person, and get no refund.
 
 --refunds writes calls of the method adjust, which pays each key once for a version, whoever sends them, however often, and whichever replays wrote them. A later replay takes off what has been paid. See docs/replay.md.
 
@@ -71,7 +72,8 @@ func (c *replayCommand) Validate() error {
 
 func (c *replayCommand) Run(ctx context.Context, out *output) (err error) {
 	began := time.Now()
-	o := rerate.Options{Versions: c.Version, FromIndex: c.FromIndex, AsSent: c.AsSent, Without: trimmed(c.Without), Flows: c.AsSent || c.By != "", By: c.By}
+	o := rerate.Options{Versions: c.Version, FromIndex: c.FromIndex, AsSent: c.AsSent, Without: trimmed(c.Without), Total: c.Total}
+	o.Flows, o.By = c.AsSent || c.By != "", c.By
 	if c.FromTime != nil {
 		if o.FromTime = c.FromTime.UnixNano(); !time.Unix(0, o.FromTime).Equal(c.FromTime.Time) {
 			return errors.New("--from-time is centuries away")
@@ -147,7 +149,7 @@ func (c *replayCommand) start(out *output, snapshots []archive.Snapshot) (node.U
 	return until, nil
 }
 
-// otherRules returns the function that gives a version its other rules. A sheet that nothing gives rows keeps that version's.
+// otherRules returns the function that gives a version its other rules.
 func (c *replayCommand) otherRules(ctx context.Context, out *output, a *archive.Archive) (_ func(*lifecycle.Catalog, uint32) (rerate.Rules, error), err error) {
 	files, err := c.files()
 	for _, path := range files {
@@ -169,18 +171,35 @@ func (c *replayCommand) otherRules(ctx context.Context, out *output, a *archive.
 		} else {
 			r.Description, err = describeModule(given)
 		}
-		if err != nil || len(r.Description.Sheets)+len(files) == 0 {
-			return r, err
+		if err == nil && len(r.Description.Sheets)+len(files) > 0 {
+			r.Module, err = c.withSheets(out, r, files, catalog, version)
 		}
-		had, err := sheet.In(catalog.Module(version), catalog.Versions[version-1].Description)
-		if err != nil {
-			return r, err
+		if err == nil && c.Refunds != "" && protocol.HashOf(r.Module) == catalog.Versions[version-1].Module {
+			out.say("Warning: those are the very rules and sheets that version %d had, so its calls come to the same.", version)
 		}
-		var warnings []string
-		r.Module, warnings, err = c.fill(r.Module, r.Description, had)
-		out.warn(warnings)
 		return r, err
 	}, err
+}
+
+// withSheets fills the sheets of a version's other rules. Rules from the archive keep their own, even empty ones.
+// With --under, a sheet that nothing gives rows keeps the replaced version's.
+func (c *replayCommand) withSheets(out *output, r rerate.Rules, files map[string]string, catalog *lifecycle.Catalog, version uint32) ([]byte, error) {
+	own, err := sheet.In(r.Module, r.Description)
+	had := own
+	if err == nil && c.Under != "" {
+		had, err = sheet.In(catalog.Module(version), catalog.Versions[version-1].Description)
+	}
+	if err != nil || c.Under == "" && len(files) == 0 {
+		return r.Module, err
+	}
+	module, warnings, err := c.fill(r.Module, r.Description, had)
+	for _, s := range r.Description.Sheets {
+		if _, given := files[s.Name]; c.Under != "" && !given && own[s.Name].Missing && had[s.Name].Len() > 0 {
+			warnings = append(warnings, fmt.Sprintf("sheet %s keeps the rows that version %d had. If those were wrong, add --sheet %[1]s=FILE", s.Name, version))
+		}
+	}
+	out.warn(warnings)
+	return module, err
 }
 
 // archivedModule looks for a version's module at the end of an archive.

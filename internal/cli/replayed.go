@@ -113,7 +113,7 @@ func (c *replayCommand) report(out *output, found *rerate.Report, history string
 		r.Totals[name] = new(totalDifferences)
 	}
 	for _, d := range found.Differences {
-		r.count(&d)
+		r.count(&d, found.Total)
 	}
 	for _, f := range found.Flows {
 		for i, name := range found.FlowTotals {
@@ -134,7 +134,7 @@ func (c *replayCommand) report(out *output, found *rerate.Report, history string
 	return out.result(r, r.show)
 }
 
-func (r *replayReport) count(d *rerate.Difference) {
+func (r *replayReport) count(d *rerate.Difference, paid int) {
 	if d.Doubt != "" {
 		if r.InDoubt++; r.InDoubt <= shownDoubts {
 			r.doubts = append(r.doubts, fmt.Sprintf("%q: %s", d.Key, d.Doubt))
@@ -142,6 +142,8 @@ func (r *replayReport) count(d *rerate.Difference) {
 	}
 	for i, name := range r.totals {
 		switch t, amount := r.Totals[name], &d.Totals[i]; {
+		case d.Doubt != "" && i == paid:
+			t.InDoubt.add(new(big.Int).Add(amount, &d.Moved))
 		case d.Doubt != "":
 			t.InDoubt.add(amount)
 		case amount.Sign() > 0:
@@ -160,6 +162,13 @@ func (c *replayCommand) cautions(found *rerate.Report) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("version %d has the same module, and was left as it is. If it was wrong too, add it to --version", later.Number))
 		}
 	}
+	if c.Refunds != "" && found.Ongoing && found.CheckRefunds() == nil {
+		warnings = append(warnings, fmt.Sprintf("those rules are still active at index %s. Pay this file before you replay the rest of their calls", count(found.Last)))
+	}
+	if c.Refunds != "" && found.Partial {
+		warnings = append(warnings, fmt.Sprintf("the calls before index %s are not refunded. "+
+			"If another archive has them, pay its file first, and then replay this one again", count(found.First)))
+	}
 	if len(found.Totals) == 0 {
 		warnings = append(warnings, fmt.Sprintf("version %d declares no totals, so no difference has an amount: see sdk.Sum", active.Number))
 	}
@@ -170,19 +179,12 @@ func (c *replayCommand) cautions(found *rerate.Report) (warnings []string) {
 }
 
 func (c *replayCommand) writeRefunds(r *replayReport, found *rerate.Report, history string) error {
-	total := slices.Index(found.Totals, cmp.Or(c.Total, "money"))
-	if c.Total == "" && len(found.Totals) == 1 {
-		total = 0
-	}
-	if total < 0 {
-		return fmt.Errorf("the rules have no total %q. Name one of %q with --total", cmp.Or(c.Total, "money"), found.Totals)
-	}
 	if err := found.CheckRefunds(); err != nil {
 		return err
 	}
 	r.Refunds = new(keysAmount)
 	return writeLines(c.Refunds, found, func(line []byte, d *rerate.Difference) []byte {
-		refund, owed := found.Refund(d, total)
+		refund, owed := found.Refund(d)
 		if !owed {
 			return line
 		}
@@ -200,7 +202,10 @@ func appendDifference(line []byte, d *rerate.Difference, totals []string) []byte
 		}
 		line = d.Totals[i].Append(append(schema.AppendString(line, []byte(name)), ':'), 10)
 	}
-	if line = append(line, '}'); d.Doubt != "" {
+	if line = append(line, '}'); d.Moved.Sign() != 0 {
+		line = d.Moved.Append(append(line, `,"moved":`...), 10)
+	}
+	if d.Doubt != "" {
 		line = schema.AppendString(append(line, `,"doubt":`...), []byte(d.Doubt))
 	}
 	return append(line, "}\n"...)

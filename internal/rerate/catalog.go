@@ -1,6 +1,9 @@
 package rerate
 
 import (
+	"cmp"
+	"slices"
+
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/lifecycle"
@@ -19,6 +22,8 @@ type course struct {
 	replaced bool     // the active version is
 	last     uint32   // the latest that is
 	versions []uint32 // all that are, and that have been active since the courses parted
+	paid     []string // the active version's total that refunds would pay, if it has one
+	blind    bool     // refunds may yet pay a total that it lacks
 }
 
 // sameCode reports whether calls and steps come to the same under two catalogs, quotas aside.
@@ -34,6 +39,12 @@ func (c *course) awaitsReplacedSteps(r table.Record) bool {
 	catalog := c.catalogs[real]
 	due, after := entry.Next(r.Layout, r.Value)
 	return due < catalog.Start(c.last+1) || after < c.last || catalog.AwaitsPass(r.Layout) && catalog.Migration.Version <= c.last
+}
+
+// hasSteps reports whether a call at some time may have to run steps on an entry first.
+func (c *course) hasSteps(r table.Record, time int64) bool {
+	due, after := entry.Next(r.Layout, r.Value)
+	return r.Key != nil && (due <= time || after < c.heard.Active().Number || c.heard.AwaitsPass(r.Layout))
 }
 
 // adopt takes on the real course's upgrades, migrations and jobs.
@@ -64,11 +75,13 @@ func (w *World) adopt(c *lifecycle.Catalog) error {
 			next.versions = append(next.versions, v.Number)
 		}
 	}
+	totals := c.Active().Description.Totals
+	if i := w.paidTotal(totals); i >= 0 {
+		next.paid = []string{totals[i]}
+	}
+	next.blind = !slices.Contains(totals, cmp.Or(w.Total, defaultTotal))
 	if w.course == nil {
-		w.report.FlowTotals = c.Active().Description.Totals
-		if err := w.checkNames(next); err != nil {
-			return err
-		}
+		w.report.FlowTotals = totals
 	} else if err := w.eachShard(func(k *worker, s *shard) error { return k.leave(s, c) }); err != nil {
 		return err
 	}
@@ -95,7 +108,7 @@ func (k *worker) closeCounters() {
 	for _, counter := range k.counters {
 		counter.Close()
 	}
-	k.counters = map[uint32]*machine.Counter{}
+	k.counters = map[counting]*machine.Counter{}
 }
 
 // leave does what the background would have done for the entries that the real course has had no reason to visit.

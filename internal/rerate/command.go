@@ -17,8 +17,8 @@ import (
 // A worker runs events in the other course.
 type worker struct {
 	*World
-	settlers [2]*machine.Settler         // for each course
-	counters map[uint32]*machine.Counter // by the version that has left the entry
+	settlers [2]*machine.Settler // for each course
+	counters map[counting]*machine.Counter
 	read     *machine.Machine
 	reader   *machine.Reader // of that
 
@@ -45,6 +45,7 @@ type slot struct {
 	shard         *shard // nil for a stray that this worker does not hold
 	found         bool   // in that
 	before, would table.Record
+	settled       pair // before the call, and after any steps
 	met, written  bool // by the call in the other course
 }
 
@@ -64,7 +65,8 @@ func (k *worker) run(e *event) {
 // follow does in the other course what an event did in the real one.
 func (k *worker) follow(e *event) error {
 	k.event, k.slots = e, k.slots[:0]
-	matters := k.course.replaced
+	leftOut := e.method != nil && slices.Contains(k.Without, e.method.Name)
+	matters := k.course.replaced || leftOut
 	for i := range e.images {
 		s := k.open(&e.images[i])
 		matters = matters || !s.zero() || s.Wrote && k.course.awaitsReplacedSteps(s.Before)
@@ -78,7 +80,7 @@ func (k *worker) follow(e *event) error {
 		watched = 0
 	}
 	k.noteSteps(real, e.log)
-	runs := e.method != nil && (e.ok() || k.AsSent) && !takenOff && !slices.Contains(k.Without, e.method.Name)
+	runs := e.method != nil && (e.ok() || k.AsSent) && !takenOff && !leftOut
 	var receipt machine.Receipt
 	var err error
 	if runs {
@@ -91,8 +93,9 @@ func (k *worker) follow(e *event) error {
 		err = k.countFlows(runs)
 	}
 	if runs {
-		err = cmp.Or(err, k.judge(&receipt))
+		k.judge(&receipt)
 	}
+	err = cmp.Or(err, k.traceEvent(runs && e.ok() && receipt.Outcome == machine.OK))
 	if refund != nil {
 		k.notePaid(account, refund)
 	}
@@ -118,7 +121,7 @@ func (k *worker) open(image *machine.Image) *slot {
 		k.spoilt = true
 	}
 	s.before = s.record(image.Key, image.Before)
-	s.would = s.before
+	s.would, s.settled = s.before, pair{s.before, image.Before}
 	return s
 }
 
@@ -175,17 +178,21 @@ func (k *worker) call() (machine.Receipt, error) {
 	}
 }
 
+// until returns the instant up to which the event in hand runs steps.
+func (k *worker) until() lifecycle.Instant {
+	if k.event.swept {
+		return lifecycle.Instant{}
+	}
+	return k.course.catalogs[other].Now(k.event.time)
+}
+
 // keepUp runs the steps of each entry that the real command stored, unless the call has.
 func (k *worker) keepUp() error {
-	var until lifecycle.Instant
-	if !k.event.swept {
-		until = k.course.catalogs[other].Now(k.event.time)
-	}
 	settler := k.settlers[other]
 	settler.BeginCommand()
 	for i := range k.slots {
 		if s := &k.slots[i]; s.Wrote && !s.met && s.would.Key != nil {
-			settled, log, err := settler.SettleInCommand(s.would, until)
+			settled, log, err := settler.SettleInCommand(s.would, k.until())
 			if err != nil {
 				return err
 			}

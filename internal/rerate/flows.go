@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
@@ -46,19 +47,22 @@ func (w *World) checkGroups(flows map[group]*Flow) error {
 	return nil
 }
 
-// checkNames fails if the first replaced version lacks a method or an argument that the options name.
-func (w *World) checkNames(c *course) error {
-	v := c.catalogs[real].Active()
+// checkNames fails if no version since the courses parted has a method or an argument that the options name.
+func (w *World) checkNames() error {
+	since := w.course.heard.Versions[w.course.versions[0]-1:]
+	some := func(holds func(schema.Method) bool) bool {
+		return slices.ContainsFunc(since, func(v lifecycle.Version) bool { return slices.ContainsFunc(v.Description.Methods, holds) })
+	}
 	for _, name := range w.Without {
-		if v.Description.Find(name) == nil {
-			return fmt.Errorf("version %d has no method %q", v.Number, name)
+		if !some(func(m schema.Method) bool { return m.Name == name }) {
+			return fmt.Errorf("version %d has no method %q, and nor has any later one", since[0].Number, name)
 		}
 	}
 	takes := func(m schema.Method) bool {
 		return slices.ContainsFunc(m.Args.Fields, func(f schema.Field) bool { return f.Name == w.By })
 	}
-	if w.By != "" && !slices.ContainsFunc(v.Description.Methods, takes) {
-		return fmt.Errorf("no method of version %d has the argument %q", v.Number, w.By)
+	if w.By != "" && !some(takes) {
+		return fmt.Errorf("no method of version %d has the argument %q, and nor has any of a later one", since[0].Number, w.By)
 	}
 	return nil
 }
@@ -139,7 +143,14 @@ func (u *uncounted) Error() string {
 	return fmt.Sprintf("the rules fail to count the totals of %q: %s", u.key, u.reason)
 }
 
-// addShares measures the entries of both courses by the real rules. The totals must be the same until the counters are closed.
+// counting tells counters apart: by the version that has left the entry, and by the list of totals.
+type counting struct {
+	version uint32
+	first   *string
+	totals  int
+}
+
+// addShares measures the entries of both courses by the real rules.
 func (k *worker) addShares(sums []big.Int, totals []string, r table.Record, op func(z, x, y *big.Int) *big.Int) error {
 	if r.Key == nil || len(totals) == 0 {
 		return nil
@@ -149,10 +160,11 @@ func (k *worker) addShares(sums []big.Int, totals []string, r table.Record, op f
 	if c.Converting() && c.AwaitsPass(r.Layout) {
 		version = c.Converted - 1
 	}
-	counter := k.counters[version]
+	which := counting{version, &totals[0], len(totals)}
+	counter := k.counters[which]
 	if counter == nil {
 		counter = machine.NewCounter(c, k.Loader, version, totals)
-		k.counters[version] = counter
+		k.counters[which] = counter
 	}
 	if err := c.Decode(&k.entry, r); err != nil {
 		return err

@@ -101,6 +101,11 @@ func TestARefundOfLanternaIsAsItsModelSaysAndIsPaidOnce(t *testing.T) {
 	}
 
 	refunds := refundsOf(r)
+	for _, d := range r.Differences { // Only an event that got fewer units is another service. An overrun, a locked price and a rounding are not.
+		if strings.Contains(d.Doubt, "would have taken") && !strings.HasPrefix(d.Doubt, "credit_control") {
+			t.Errorf("%s is in doubt: %s", d.Key, d.Doubt)
+		}
+	}
 	if len(refunds) < subscribers/2 || len(refunds) == len(r.Differences) {
 		t.Fatalf("%d keys differ, and %d are owed money", len(r.Differences), len(refunds))
 	}
@@ -180,7 +185,7 @@ func TestReplaysOfOverlappingVersionsPayOnce(t *testing.T) {
 
 func refundsOf(r *rerate.Report) (calls []model.AdjustArgs) {
 	for i := range r.Differences {
-		if refund, owed := r.Refund(&r.Differences[i], 0); owed {
+		if refund, owed := r.Refund(&r.Differences[i]); owed {
 			calls = append(calls, model.AdjustArgs{Account: refund.Account, Amount: refund.Amount.Int64(), Incident: refund.Incident, Covers: refund.Covers, After: refund.After})
 		}
 	}

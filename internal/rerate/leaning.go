@@ -17,10 +17,13 @@ import (
 //
 // The gap between the courses is measured whenever a key first meets another version, and at the end.
 
-// A history is what a key's refund must name. It is never changed once it is stored.
+// A history is what a key's refund must name, and what may stand in its way. It is never changed once it is stored.
 type history struct {
-	leansOn []uint32
-	paid    []*payment
+	leansOn    []uint32
+	paid       []*payment
+	moved      big.Int // out of its gap, less what has moved in
+	ifOwed     string  // a doubt that stands only if the key ends with a gap to pay
+	unmeasured *unmeasured
 }
 
 // A watch follows a key's gap through one version.
@@ -36,9 +39,15 @@ func (s *state) pastOrNone() history {
 	return *s.past
 }
 
+func (s *state) amend(change func(*history)) {
+	past := s.pastOrNone()
+	change(&past)
+	s.past = &past
+}
+
 func (s *state) leanOn(version uint32) {
 	if past := s.pastOrNone(); version != 0 && !slices.Contains(past.leansOn, version) {
-		s.past = &history{append(slices.Clip(past.leansOn), version), past.paid}
+		s.amend(func(h *history) { h.leansOn = append(slices.Clip(h.leansOn), version) })
 	}
 }
 
@@ -58,7 +67,7 @@ func (c *course) watched() uint32 {
 	return c.heard.Active().Number
 }
 
-// enter is called before a version changes a key's entries. The totals are those that the counters are open for.
+// enter is called before a version changes a key's entries.
 func (k *worker) enter(version uint32, st *state, would, actual table.Record, totals []string) error {
 	if st.watch.version == version {
 		return nil

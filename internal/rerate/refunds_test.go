@@ -179,7 +179,8 @@ func TestWhatIsOwedIsPaidOnceThoughItPassesToAnotherKey(t *testing.T) {
 		l.call("adjust", refund)
 	}
 	wantListed(t, must(l.replay(rerate.Options{}, under, 0)),
-		"ada -9 false\ncy 9 false transfer at index %d would have passed to it what \"ada\" was owed, which an earlier file of refunds may pay to that key", at)
+		"ada -9 false transfer at index %d would have taken 9 more from it, so a refund of the rest may not be all that it is owed\n"+
+			"cy 9 false transfer at index %[1]d would have changed it otherwise, and also used \"ada\", which is in doubt", at)
 }
 
 func TestARefundForMoreVersionsPutsOnlyItsKeyInDoubt(t *testing.T) {
@@ -189,7 +190,7 @@ func TestARefundForMoreVersionsPutsOnlyItsKeyInDoubt(t *testing.T) {
 	})
 	l.call("adjust", model.AdjustArgs{Account: "ada", Amount: 1, Incident: "version-2+3"})
 	wantListed(t, must(l.replay(rerate.Options{}, under, 0)),
-		"ada 9 false the refund version-2+3 may have paid for the same calls, and only a replay of its versions together with these can tell what is still owed\nbo 9 true")
+		"ada 9 false the refund version-2+3 may have paid for the same calls, and only a replay of the whole of its versions together with these can tell what is still owed\nbo 9 true")
 }
 
 func TestNoOrderOfReplaysPaymentsAndRestoresPaysTwice(t *testing.T) {
@@ -200,6 +201,10 @@ func TestNoOrderOfReplaysPaymentsAndRestoresPaysTwice(t *testing.T) {
 	for price := 1; price <= 5; price++ {
 		prices[price] = shop(t, 1, fmt.Sprint("price,", price))
 	}
+	var audited auditedRules
+	for layout := range 2 {
+		audited.right[layout], audited.wrong[layout] = shop(t, layout, "price,1 fee,2"), shop(t, layout, "price,3 fee,7")
+	}
 	t.Run("seeds", func(t *testing.T) {
 		for seed := range uint64(40) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -207,8 +212,15 @@ func TestNoOrderOfReplaysPaymentsAndRestoresPaysTwice(t *testing.T) {
 				search(t, seed, prices, seen)
 			})
 		}
+		for seed := range uint64(80) {
+			t.Run(fmt.Sprint("nor too little ", seed), func(t *testing.T) {
+				t.Parallel()
+				searchForUnderpayment(t, seed, audited, seen)
+			})
+		}
 	})
-	for _, outcome := range []string{", a remainder: true", "already_adjusted, a remainder: true", "out_of_turn, a remainder: true", "doubt"} {
+	outcomes := []string{", a remainder: true", "already_adjusted, a remainder: true", "out_of_turn, a remainder: true", "doubt"}
+	for _, outcome := range slices.Concat(outcomes, auditedDoubts, []string{"a refund with a late total: true", "a refund with a late total: false"}) {
 		if _, came := seen.Load(outcome); !came {
 			t.Errorf("%q never came up", outcome)
 		}

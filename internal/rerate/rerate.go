@@ -50,6 +50,8 @@ type Options struct {
 	AsSent bool
 	// Without names methods whose calls happen only in the real course, as the refunds for these versions always do.
 	Without []string
+	// Total is the one that refunds pay. Its default is money, or the only one.
+	Total string
 	// Flows adds up how the versions' calls and steps move the totals, by method and by the argument that By names, if any.
 	Flows bool
 	By    string
@@ -132,6 +134,7 @@ func (w *World) Hear(a machine.Applied, attested uint64) {
 		first, _ := a.Place(from)
 		w.report.ledger = ledgerOf(w.real)
 		w.report.First = max(first, c.Active().First) // The command that activates a version is not its own.
+		w.report.Partial = first > c.Active().First
 	}
 	if from < to {
 		w.filling(c, false).add(a, from, to, w.AsSent)

@@ -285,7 +285,7 @@ func overcharged(t *testing.T, during func(l *ledger)) (*ledger, map[uint32]rera
 func listed(r *rerate.Report) string {
 	var lines []string
 	for i, d := range r.Differences {
-		_, owed := r.Refund(&r.Differences[i], 0)
+		_, owed := r.Refund(&r.Differences[i])
 		lines = append(lines, strings.TrimSpace(fmt.Sprintln(d.Key, &d.Totals[0], owed, d.Doubt)))
 	}
 	return strings.Join(lines, "\n")
@@ -329,10 +329,12 @@ func TestNoRefundRestsOnAWrongTimerThatHasYetToRun(t *testing.T) {
 		l.now += 101e9
 	})
 	under := map[uint32]rerate.Rules{2: shop(t, 1, "price,1 fee,5")}
-	wantListed(t, must(l.replay(rerate.Options{}, under, 0)), "ada 54 false it has timers, a job or a conversion of those rules still to run, which a repair could change")
-	l.order(command.Wake{Key: []byte("ada")})
-	l.order(command.Wake{Key: []byte("bo")})
-	wantListed(t, must(l.replay(rerate.Options{}, under, 0)), "ada 54 true\nbo 45 true")
+	wantListed(t, must(l.replay(rerate.Options{}, under, 0)), "ada 54 false %s\nbo 45 false %[1]s\ncy 45 false %[1]s",
+		"it has timers, a job or a conversion of those rules still to run, which a repair could change")
+	for _, key := range []string{"ada", "bo", "cy"} {
+		l.order(command.Wake{Key: []byte(key)})
+	}
+	wantListed(t, must(l.replay(rerate.Options{}, under, 0)), "ada 54 true\nbo 45 true\ncy 45 true")
 }
 
 func TestBoundsAndAttestationLimitWhatCounts(t *testing.T) {
@@ -349,7 +351,8 @@ func TestBoundsAndAttestationLimitWhatCounts(t *testing.T) {
 		change(&o.Until)
 		return o
 	}
-	wantListed(t, must(l.replay(rerate.Options{}, under, 0)), "")
+	wantListed(t, must(l.replay(rerate.Options{}, under, 0)),
+		"ada 0 false set at index %d would have taken 63 more from it, so a refund of the rest may not be all that it is owed", l.Index())
 	wantListed(t, must(l.replay(rerate.Options{}, under, 1)), "ada 63 true")
 	wantListed(t, must(l.replay(rerate.Options{}, under, 3)), "ada 27 true")
 	wantListed(t, must(l.replay(rerate.Options{Without: []string{"set"}}, under, 0)), "ada 93 true")

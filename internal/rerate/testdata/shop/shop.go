@@ -83,6 +83,14 @@ func leave(tx sdk.Tx[Account], o Order) (struct{}, error) {
 	return struct{}{}, nil
 }
 
+// closeAccount replies with what to pay out.
+func closeAccount(tx sdk.Tx[Account], o Order) (Account, error) {
+	a, _ := tx.Get(o.Account)
+	out := Account{Balance: a.Balance - term("closing")}
+	tx.Delete(o.Account)
+	return out, nil
+}
+
 // bundle gives units for nothing, but only at the right price of 1.
 func bundle(tx sdk.Tx[Account], o Order) (struct{}, error) {
 	if a, _ := tx.Get(o.Account); term("price") == 1 {
@@ -142,7 +150,12 @@ func renew(e sdk.Entry) {
 	if fee := term("fee"); a.Balance >= fee {
 		a.Balance, a.Bought = a.Balance-fee, a.Bought+1
 		accounts.Put(e, a)
-		renewed.Emit(e, a)
+		if term("silent") == 0 {
+			renewed.Emit(e, a)
+		}
+	} else if penalty := term("penalty"); penalty > 0 {
+		move(e, -penalty)
+		return
 	}
 	renewal.Set(e, e.Now()+period)
 }
@@ -154,16 +167,20 @@ func convert(e sdk.Entry, old *Account) Account {
 	return Account{old.Balance + term("welcome"), old.Bought * 10}
 }
 
+// Register takes 0 for an early form of layout 1, which has no total and no method apologize.
 func Register(layout uint32) {
 	rules := sdk.Rules[Account]{
-		Name: "shop", Layout: layout,
+		Name: "shop", Layout: max(layout, 1),
 		Methods: []sdk.Method[Account]{
 			sdk.Write("topup", "", topup), sdk.Write("charge", "", charge), sdk.Write("transfer", "", transfer),
 			sdk.Write("set", "", set), sdk.Write("leave", "", leave), sdk.Read("look", "", look),
-			sdk.Write("bundle", "", bundle), sdk.Write("use", "", use), sdk.Write("adjust", "", adjust),
+			sdk.Write("bundle", "", bundle), sdk.Write("use", "", use), sdk.Write("adjust", "", adjust), sdk.Write("close", "", closeAccount),
 		},
-		Totals: []sdk.Total[Account]{sdk.Sum("money", func(a *Account) int64 { return a.Balance })},
-		Parts:  []sdk.Part{terms, renewed, renewal.Runs(renew), sdk.Job(accounts, "gift", "", func(e sdk.Entry, _ struct{}) { move(e, term("gift")) })},
+		Parts: []sdk.Part{terms, renewed, renewal.Runs(renew), sdk.Job(accounts, "gift", "", func(e sdk.Entry, _ struct{}) { move(e, term("gift")) })},
+	}
+	if layout > 0 {
+		rules.Totals = []sdk.Total[Account]{sdk.Sum("money", func(a *Account) int64 { return a.Balance })}
+		rules.Methods = append(rules.Methods, sdk.Write("apologize", "", topup))
 	}
 	if layout > 1 {
 		rules.Parts = append(rules.Parts, sdk.Convert(accounts, convert))

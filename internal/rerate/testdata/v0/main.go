@@ -1,0 +1,7 @@
+package main
+
+import "example.com/rulebook/internal/rerate/testdata/shop"
+
+func init() { shop.Register(0) }
+
+func main() {}
