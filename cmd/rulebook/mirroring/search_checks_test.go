@@ -81,39 +81,38 @@ func (s *searcher) check() {
 	}
 }
 
-func (s *searcher) holds(condition string, args ...any) (does bool) {
+func (s *searcher) query(sql string, args ...any) (answer string) {
 	conn, err := pgx.Connect(context.Background(), s.server.ledger())
 	s.Check(err)
 	defer conn.Close(context.Background())
-	s.Check(conn.QueryRow(context.Background(), `SELECT `+condition, args...).Scan(&does))
-	return does
+	s.Check(conn.QueryRow(context.Background(), sql, args...).Scan(&answer))
+	return answer
 }
 
 // checkWarningIsDue keeps a mirror from passing by warning of everything.
 func (s *searcher) checkWarningIsDue(i *instant) {
-	if !s.holds(`EXISTS (SELECT FROM breaks WHERE resumed_time >= $1)`, i.Time.Truncate(time.Microsecond)) {
+	if s.query(`SELECT count(*)::text FROM breaks WHERE resumed_time >= $1`, i.Time.Truncate(time.Microsecond)) == "0" {
 		s.Fatalf("the mirror warns of %s, although no break comes after that", i.at())
 	}
 }
 
 func (s *searcher) checkCalls() {
 	const (
-		given = `EXISTS (SELECT FROM unnest($1::bigint[], $2::timestamptz[], $3::text[]) AS c (index, time, key) WHERE `
 		there = `EXISTS (SELECT FROM history h WHERE (h.index, h.time, h.key) = (c.index, c.time, c.key) AND cause !~ ':')`
+		inGap = `EXISTS (SELECT FROM breaks WHERE c.index > kept_index AND c.index <= resumed_index)`
 	)
-	columns := func(calls []madeCall) []any {
+	forbid := func(calls []madeCall, condition, flaw string) {
 		var indexes []uint64
 		var times []time.Time
 		var keys []string
 		for _, c := range calls {
 			indexes, times, keys = append(indexes, c.Index), append(times, c.Time.Truncate(time.Microsecond)), append(keys, c.key)
 		}
-		return []any{indexes, times, keys}
+		const sql = `SELECT coalesce(string_agg(c::text, ' '), '') FROM unnest($1::bigint[], $2::timestamptz[], $3::text[]) AS c (index, time, key) WHERE `
+		if found := s.query(sql+condition, indexes, times, keys); found != "" {
+			s.Fatalf("%s: %s", flaw, found)
+		}
 	}
-	if s.holds(given+`NOT `+there+` AND NOT EXISTS (SELECT FROM breaks WHERE c.index > kept_index AND c.index <= resumed_index))`, columns(s.calls)...) {
-		s.Fatalf("the history lacks a call, and no break accounts for that")
-	}
-	if s.holds(given+there+`)`, columns(s.undone)...) {
-		s.Fatalf("the history has a call that a restore has undone")
-	}
+	forbid(s.calls, `NOT `+there+` AND NOT `+inGap, "the history lacks calls, and no break accounts for that")
+	forbid(s.undone, there, "the history has calls that a restore has undone")
 }

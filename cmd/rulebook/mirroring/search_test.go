@@ -3,16 +3,17 @@
 package mirroring
 
 import (
-	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,15 +51,16 @@ const searchKeys = 40
 // A searcher has a ledger of one voter, its archiver and a mirror.
 type searcher struct {
 	*testscript.TestScript
-	random   *rand.Rand
-	server   *server
-	running  map[string]*exec.Cmd
-	vault    string
-	names    int  // that it has given to folders and jobs
-	saved    bool // There is a copy of the database to go back to.
-	calls    []madeCall
-	undone   []madeCall
-	instants []*instant
+	random    *rand.Rand
+	server    *server
+	running   map[string]*exec.Cmd
+	vault     string
+	names     int      // that it has given to folders and jobs
+	saved     bool     // There is a copy of the database to go back to.
+	jobsUnder []string // the kinds of rules under which a job may have begun
+	calls     []madeCall
+	undone    []madeCall
+	instants  []*instant
 }
 
 type madeCall struct {
@@ -92,8 +94,8 @@ func search(ts *testscript.TestScript, _ bool, args []string) {
 		s.askEarly()
 	}
 	s.try("cancel")
-	s.try("upgrade", s.rules("plain2"), "--yes", "--skip-rehearsal", "--no-probation", "--force") // which runs the timers that wait
 	s.resume()
+	s.upgradeTo("plain2", "--no-probation") // which runs the timers that wait
 	s.check()
 }
 
@@ -138,11 +140,11 @@ func (s *searcher) stop(name string, how syscall.Signal) {
 
 func (s *searcher) startLedger(from ...string) {
 	s.start("dev", append([]string{"dev", "--replicas", "1", "--port", s.Getenv("P0"), "--dir", s.name("cluster")}, from...)...)
-	if s.vault != "" && s.random.IntN(2) == 0 { // The new archive begins late.
+	late := s.vault != "" && s.random.IntN(2) == 0
+	if s.vault = s.name("vault"); late { // The new archive begins after some calls.
 		s.stir()
 		s.try("backup", s.name("backup"))
 	}
-	s.vault = s.name("vault")
 	s.start("archiver", "archive", "--to", s.vault, "--snapshot-every", "1s")
 }
 
@@ -196,12 +198,22 @@ func (s *searcher) stir() {
 
 func pick[T any](s *searcher, among ...T) T { return among[s.random.IntN(len(among))] }
 
-func (s *searcher) isRewritten() bool {
+var versionRow = regexp.MustCompile(`(?m)^\d+ +storm (\w+) `)
+
+func (s *searcher) activeKind() string {
 	s.Check(s.Exec("rulebook", "versions"))
-	return slices.ContainsFunc([]string{"jammed", "plain2", "doubled2"}, func(kind string) bool { return strings.Contains(s.ReadFile("stdout"), kind) })
+	rows := versionRow.FindAllStringSubmatch(s.ReadFile("stdout"), -1)
+	return rows[len(rows)-1][1]
+}
+
+func (s *searcher) isRewritten() bool {
+	return slices.Contains([]string{"jammed", "plain2", "doubled2"}, s.activeKind())
 }
 
 func (s *searcher) upgradeTo(kind string, flags ...string) bool {
+	if slices.Contains(s.jobsUnder, kind) { // The command would wait for a job that began under the same rules.
+		s.try("migration", "resume")
+	}
 	return s.try(append([]string{"upgrade", s.rules(kind), "--yes", "--skip-rehearsal", "--force"}, flags...)...)
 }
 
@@ -231,8 +243,10 @@ func (s *searcher) failProbation() {
 }
 
 func (s *searcher) job() {
+	before := s.activeKind()
 	s.try("job", "gift", `{"coins": 3}`, "--id", s.name("job"), "--no-wait", "--yes")
 	s.try("migration", "pause")
+	s.jobsUnder = append(s.jobsUnder, before, s.activeKind())
 }
 
 // rewrite converts the records, and repairs the conversion. A repair changes what the stuck records were, so no instant lies in between.
@@ -271,24 +285,19 @@ func (s *searcher) failOver() {
 // makeGap hides a segment until the mirror has passed it.
 func (s *searcher) makeGap() {
 	s.stop("mirror", syscall.SIGKILL)
-	last := func(pattern string) string {
-		names, _ := filepath.Glob(s.MkAbs(filepath.Join(s.vault, pattern)))
-		return slices.Max(names)
-	}
-	numbers := func(name string) (n int) { // The search has fewer than a thousand segments.
-		fmt.Sscanf(strings.TrimLeft(filepath.Base(name), "0"), "%d", &n)
-		return n
-	}
-	first := numbers(last("log/*/[0-9]*")) + 1
+	var thousands, first int
+	fmt.Sscanf(slices.Max(s.files("log/*/[0-9]*")), "log/%d/%d", &thousands, &first)
+	first += 1000*thousands + 1
 	s.stir()
 	pick(s, s.upgrade, s.resume, s.stir)()
 	s.Check(eventually(func() error {
-		if s.poke(); numbers(last("snapshots/[0-9]*.backup")) <= first+1 {
+		s.poke()
+		if segment, _ := s.snapshot(slices.Max); segment <= first+1 {
 			return fmt.Errorf("no snapshot follows segment %d", first)
 		}
 		return nil
 	}))
-	hidden := s.MkAbs(fmt.Sprintf("%s/log/000000000/%03d", s.vault, first))
+	hidden := s.MkAbs(fmt.Sprintf("%s/log/%09d/%03d", s.vault, first/1000, first%1000))
 	s.Check(os.Rename(hidden, s.MkAbs("hidden")))
 	s.startMirror()
 	s.Check(os.Rename(s.MkAbs("hidden"), hidden))
@@ -297,7 +306,7 @@ func (s *searcher) makeGap() {
 // restore goes back to one of the last instants.
 func (s *searcher) restore() {
 	to := s.instants[max(len(s.instants)-1-s.random.IntN(3), 0)]
-	if to.vault != s.vault || to.Index < s.archiveBegins() {
+	if _, begins := s.snapshot(slices.Min); to.vault != s.vault || to.Index < begins {
 		return
 	}
 	s.Check(awaitIndex(s.server.ledger(), s.poke().Index))
@@ -311,10 +320,16 @@ func (s *searcher) restore() {
 	s.startMirror()
 }
 
-// archiveBegins returns the index of the first snapshot in the archive.
-func (s *searcher) archiveBegins() uint64 {
-	names, _ := filepath.Glob(s.MkAbs(s.vault + "/snapshots/[0-9]*.backup"))
-	index, err := strconv.ParseUint(strings.Split(filepath.Base(slices.MinFunc(names, cmp.Compare)), "_")[1], 10, 64)
+func (s *searcher) files(pattern string) []string {
+	names, err := fs.Glob(os.DirFS(s.MkAbs(s.vault)), pattern)
 	s.Check(err)
-	return index
+	return names
+}
+
+// snapshot tells where one of the archive's is.
+func (s *searcher) snapshot(which func([]string) string) (segment int, index uint64) {
+	parts := strings.Split(filepath.Base(which(s.files("snapshots/[0-9]*.backup"))), "_")
+	_, err := fmt.Sscanf(parts[0]+" "+parts[1], "%d %d", &segment, &index)
+	s.Check(err)
+	return segment, index
 }

@@ -1,4 +1,4 @@
-// Package storm has the rules of the mirror's search: timers that repeat, fail and delete, a job, a conversion, and a call of many keys.
+// Package storm has the rules of the mirror's search: timers that repeat, fail and delete, a job and a conversion.
 package storm
 
 import (
@@ -58,7 +58,7 @@ func add(tx sdk.Tx[Purse], c Change) (none, error) {
 }
 
 func set(tx sdk.Tx[Purse], c Change) (none, error) {
-	if kind.Faulty {
+	if tx.Get(c.Key); kind.Faulty {
 		panic("faulty")
 	}
 	tx.Put(c.Key, &Purse{Coins: c.Coins})
@@ -68,14 +68,6 @@ func set(tx sdk.Tx[Purse], c Change) (none, error) {
 func give(tx sdk.Tx[Purse], c Change) (none, error) {
 	add(tx, Change{Key: c.Key, Coins: -c.Coins})
 	return add(tx, Change{Key: c.To, Coins: c.Coins})
-}
-
-// spread adds to Left keys.
-func spread(tx sdk.Tx[Purse], c Change) (none, error) {
-	for i := range c.Left {
-		add(tx, Change{Key: c.Key + string(rune('0'+i)), Coins: c.Coins})
-	}
-	return none{}, nil
 }
 
 func award(tx sdk.Tx[Purse], c Change) (none, error) {
@@ -130,7 +122,7 @@ func Register(k Kind) {
 		Name: "storm", Label: k.Label, Layout: k.Layout,
 		Totals: []sdk.Total[Purse]{sdk.Sum("money", func(p *Purse) int64 { return p.Coins })},
 		Methods: []sdk.Method[Purse]{
-			sdk.Write("add", "", add), sdk.Write("set", "", set), sdk.Write("give", "", give), sdk.Write("spread", "", spread),
+			sdk.Write("add", "", add), sdk.Write("set", "", set), sdk.Write("give", "", give),
 			sdk.Write("award", "", award), sdk.Write("erase", "", erase),
 		},
 		Parts: []sdk.Part{end.Runs(purses.Delete), sdk.Job(purses, "gift", "", gift)},
@@ -141,7 +133,8 @@ func Register(k Kind) {
 		}
 	}
 	if !k.Lacks {
-		rules.Parts = append(rules.Parts, cards, cards.Total("points", func(c *Card) int64 { return c.Points }), lapse.Runs(cards.Delete), fee.Runs(charge))
+		points := cards.Total("points", func(c *Card) int64 { return c.Points })
+		rules.Parts = append(rules.Parts, cards, points, lapse.Runs(cards.Delete), fee.Runs(charge))
 	}
 	if k.Layout > 1 {
 		rules.Parts = append(rules.Parts, sdk.Convert(purses, convert))
