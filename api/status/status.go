@@ -58,6 +58,8 @@ type Status struct {
 
 	// ObserversSeen counts the observers that this voter has ever heard of, wherever they are now.
 	ObserversSeen int `json:"observers_seen,omitempty"`
+	// SeenObservers names them, while it does not serve.
+	SeenObservers []string `json:"seen_observers,omitempty"`
 
 	// Run is a name that each start draws anew. The PID is no such name, in a container.
 	Run string `json:"run"`
@@ -85,6 +87,8 @@ type Status struct {
 	MissedOverride bool `json:"missed_override,omitempty"`
 	// LeftWitness names the machine from which its disk has moved, until it has caught up. A witness there may still count.
 	LeftWitness string `json:"left_witness,omitempty"`
+	// LaterVoters, unless it is zero, is a list with a change of voters that its log lacks. Its disk is then behind, old or empty.
+	LaterVoters voters.List `json:"later_voters,omitzero"`
 	// SnapshotOnlyAt names the learners that have the snapshot which it needs, if no voter in reach has. It copies one only after a vouch.
 	SnapshotOnlyAt []string `json:"snapshot_only_at,omitempty"`
 

@@ -113,6 +113,7 @@ type Head struct {
 	Era              uint64 // which every override raises
 	Index            uint64
 	Time             int64 // on the cluster's clock
+	Batch            consensus.Position
 }
 
 // Survey returns where the log ends, and the snapshots, oldest first. It is zero if there is no segment yet.
@@ -125,7 +126,7 @@ func (a *Archive) Survey(ctx context.Context) (Head, []Snapshot, error) {
 	if err != nil {
 		return Head{}, nil, err
 	}
-	return Head{last.Cluster, last.History, uint64(consensus.EraOf(last.end().Term)), last.Index, last.Time}, e.snapshots, nil
+	return Head{last.Cluster, last.History, uint64(consensus.EraOf(last.end().Term)), last.Index, last.Time, last.end()}, e.snapshots, nil
 }
 
 // LoadSnapshot is Load for one of those.

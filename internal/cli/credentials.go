@@ -73,6 +73,11 @@ func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 	if err := cluster.NoteIssued(c.Dir, c.Name); err != nil { // an authority may be kept where nothing can be written
 		out.say("The name could not be noted, so `rulebook revoke` may need --force for it: %v", err)
 	}
+	if credentials.Role == cluster.Observer {
+		if err := cluster.NoteObserver(c.Dir, observer); err != nil {
+			out.say("Its address could not be noted, so `rulebook vouch` and `rulebook salvage` may not ask it: %v", err)
+		}
+	}
 	if credentials.Role == cluster.Caller {
 		if err := cluster.NoteGrant(c.Dir, c.Name, credentials.Grant); err != nil {
 			out.say("Its permissions could not be noted, so put this folder in %s before you rotate: %v", c.Dir, err)

@@ -69,7 +69,9 @@ func TestVouchTakesNoFailedQuestionForNothingToLose(t *testing.T) {
 		disk := voter.start(t, "a1")
 		c := vouchCommand{target: target{Addr: []string{disk.Address}, Timeout: time.Minute}}
 		servertest.Eventually(t, "it asks about a log", func() bool { // which it does not, if this process stood still while it waited for a status
-			ahead, err = c.ahead(t.Context(), roster{disk}, roster{disk})
+			var beyond beyondTheDisks
+			beyond, err = c.lookBeyond(t.Context(), roster{disk}, roster{disk})
+			ahead = beyond.replicas
 			return questions.Load() != failing
 		})
 		return ahead, questions.Load() <= 0, err

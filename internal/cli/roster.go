@@ -116,14 +116,19 @@ func (r roster) servedVoters() voters.List {
 	return list
 }
 
-// latestVoters returns the list of the lead if that serves, and otherwise the latest of any member that has not parted.
+// latestVoters returns the list of the lead if that serves, and otherwise the latest that any member knows of which has not parted.
 func (r roster) latestVoters() (list voters.List) {
 	if lead := r.lead(); lead.is(status.Serving) {
 		return lead.Status.Voters
 	}
 	for _, m := range r {
-		if m.Status != nil && !m.Status.Parted && m.Status.Voters.After(list.Revision) {
-			list = m.Status.Voters
+		if m.Status == nil || m.Status.Parted {
+			continue
+		}
+		for _, known := range []voters.List{m.Status.Voters, m.Status.LaterVoters} {
+			if known.After(list.Revision) {
+				list = known
+			}
 		}
 	}
 	return list

@@ -77,7 +77,7 @@ func (c *serveCommand) Run(ctx context.Context, out *output) error {
 	}
 	return serve(ctx, c.Listen, c.Monitor, node.Config{
 		File: credentials.File, Self: self, Credentials: credentials,
-		Data: data, Log: out.logger(), SnapshotEvery: c.SnapshotEvery, FeedBytes: int(c.FeedMiB) << 20,
+		Folder: c.Dir, Data: data, Log: out.logger(), SnapshotEvery: c.SnapshotEvery, FeedBytes: int(c.FeedMiB) << 20,
 	})
 }
 

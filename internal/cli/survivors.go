@@ -7,10 +7,11 @@ import (
 
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
 )
 
 // survivors is survey for a cluster without a majority, where no replica need know of all the others, and any
-// may hold the most. It asks every voter, learner and observer that the credentials or any answer names.
+// may hold the most. It asks every voter, learner and observer that the credentials, the cluster's folder or any answer names.
 func (t *target) survivors(ctx context.Context) (client.Config, roster, error) {
 	config, _, unanswered := t.survey(ctx)
 	var named []client.Replica
@@ -18,6 +19,9 @@ func (t *target) survivors(ctx context.Context) (client.Config, roster, error) {
 		file, err := (&target{Credentials: t.Credentials, Timeout: t.Timeout}).listed()
 		if named = file.Replicas; err != nil {
 			return config, nil, err
+		}
+		for _, o := range cluster.IssuedObservers(t.Credentials) {
+			named = append(named, client.Replica{Name: o.Name, Site: o.Site, Address: o.Client, Observer: true})
 		}
 		if unanswered != nil { // no voter answers, but an observer may
 			config = file
@@ -51,7 +55,7 @@ func (t *target) survivors(ctx context.Context) (client.Config, roster, error) {
 // named returns the replicas that the members' statuses tell of.
 func (r roster) named() (named []client.Replica) {
 	for _, m := range r.where(func(m member) bool { return m.Status != nil }) {
-		for _, v := range m.Status.Voters.Members {
+		for _, v := range slices.Concat(m.Status.Voters.Members, m.Status.LaterVoters.Members) {
 			if v.Stage != voters.Removed {
 				named = append(named, client.Replica{Name: v.Name, Site: v.Site, Address: v.Client})
 			}
@@ -61,6 +65,18 @@ func (r roster) named() (named []client.Replica) {
 		}
 	}
 	return named
+}
+
+// unaskedObservers names those that are known to exist, have not been revoked, and gave no status.
+func (r roster) unaskedObservers() []string {
+	names := r.observers().names()
+	var settled []string
+	for _, m := range r.where(func(m member) bool { return m.Status != nil }) {
+		names, settled = append(names, m.Status.SeenObservers...), slices.Concat(settled, m.Status.Revoked, []string{m.Name})
+	}
+	slices.Sort(settled)
+	names = slices.DeleteFunc(names, func(name string) bool { _, found := slices.BinarySearch(settled, name); return found })
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // newestFirst sorts replicas by the ends of their logs, as Raft ranks them. Equal ones keep their order.

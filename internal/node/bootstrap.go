@@ -26,9 +26,17 @@ func writeFirstState(dir string, meta consensus.SnapshotMeta, m *machine.Machine
 	})
 }
 
+// firstVolume returns the name of an empty volume, unless there is a sign that the cluster has served.
+func (n *Node) firstVolume() string {
+	if n.book.KnowsOfChanges() {
+		return ""
+	}
+	return n.disk.Volume()
+}
+
 // Bootstrap reads and checks the cluster's first state, if it is meant for this volume. After restart, Close puts it on the disk.
 func (n *Node) Bootstrap(volume string, nonce uint64, file io.Reader) (restart func(), err error) {
-	if volume == "" || volume != n.disk.Volume() {
+	if volume == "" || volume != n.firstVolume() {
 		return nil, fmt.Errorf("replica %s is not on the empty volume that this first state is meant for, and nothing was changed", n.name)
 	}
 	spool, err := os.CreateTemp(n.disk.dir, cluster.FirstStateFile)

@@ -23,7 +23,8 @@
 //
 // Start at Submit, Tick and Flush in replica.go, and follow a batch in stream.go.
 // role.go says how voter.go and observer.go differ, health.go when a replica answers, and governed.go
-// how a voter follows the governor. voters.go carries out changes of voters, and level.go follows the format level.
+// how a voter follows the governor. voters.go carries out changes of voters, superseded.go and second_ledger.go mind those that a log lacks,
+// and level.go follows the format level.
 // attesting.go says whom a voter's attestations go to, and obstacle.go what it tells an operator.
 // takeover.go replaces a silent leader, and warning.go moves the clients of any silent voter.
 // history.go names its history, and halts it if the cluster's contradicts that.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/state"
 )
@@ -14,7 +15,7 @@ func (r *voting) obstacle() *Unserved {
 	silent, majority, forks, choice := r.roster.Silent(), r.roster.Majority(), r.keeper.Forks, r.keeper.Choice
 	stopped, split := r.roster.OutOfAction()
 	// A log from before the last changes of voters knows nothing of the quorum by which the others serve.
-	quorate := r.raft.Quorum().Met(r.voice) || !r.roster.Matches(r.raft.Quorum().Voters()) && r.roster.AnyServing()
+	quorate := r.raft.Quorum().Met(r.voice) || r.laterVoters != nil || !r.roster.Matches(r.raft.Quorum().Voters()) && r.roster.AnyServing()
 	switch heard := r.roster.Voters() - len(silent); {
 	case !r.raft.Ignored().Empty() && r.leaderless():
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("ignores %s, whose history drew the same era as its own, and contradicts it. "+
@@ -22,6 +23,8 @@ func (r *voting) obstacle() *Unserved {
 	case heard < majority && r.roster.WasHeldUp() && (r.serving() || r.refusal.Code == protocol.Joining):
 		// The others hang up on a voter that stands still, which says nothing about their majority.
 		return r.unserved(protocol.Joining, fmt.Sprintf("was held up, and so far reaches only %d of %d voters again; try another replica", heard, r.roster.Voters()))
+	case r.laterVoters != nil && r.vacantFor > 0 && !r.roster.AnyServing():
+		return r.supersededObstacle()
 	case heard < majority:
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("reaches only %d of %d voters, and waits for %s; try another replica",
 			heard, r.roster.Voters(), strings.Join(silent, ", ")))
@@ -29,21 +32,20 @@ func (r *voting) obstacle() *Unserved {
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: %s", strings.Join(silent, ", "), stuckChange))
 	case !quorate && r.vacantFor > 0 && r.raft.Quorum().Pardoned().Spare(r.voice) >= 0:
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: %s was excused while away, and does not count until a majority of the others has readmitted it. "+
-			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", "), eachOf(r.excused())))
+			"%s", strings.Join(silent, ", "), eachOf(r.excused()), r.cure()))
 	case !quorate && len(silent) > 0 && r.raft.Standing() == consensus.Blank && r.raft.Leader() == 0 && r.roster.AnyServing():
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: its disk is empty, so a second voter must confirm the leader. Check the network between them", strings.Join(silent, ", ")))
 	case len(silent) > 0 && r.leaderless() && r.unseconded() != 0:
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: its disk is empty, and no second disk in reach can confirm that %s may lead. "+
 			"Start any one of them on its own disk, or see `rulebook salvage --help`", strings.Join(silent, ", "), r.roster.Name(r.unseconded())))
 	case !quorate && len(silent) > 0 && (r.vacantFor > 0 || !r.chase.caughtUp):
-		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks, or this is the first start. "+
-			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))
-	case !quorate && len(silent) == 0 && r.File.EmptyVolumes && r.raft.Last() == 0:
+		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: %s", strings.Join(silent, ", "), r.whyTooFew()))
+	case !quorate && len(silent) == 0 && r.File.EmptyVolumes && r.raft.Last() == 0 && !r.knowsOfService():
 		return r.unserved(protocol.NoMajority, "waits for an operator: too many volumes are empty. If the cluster has never served, run `rulebook bootstrap`. "+
 			"Otherwise its data is missing: put the volumes back, or see `rulebook restore --help`")
 	case !quorate && len(silent) == 0 && !r.chase.caughtUp:
 		return r.unserved(protocol.NoMajority, "waits for an operator: too many disks are empty or damaged to rule out a loss. "+
-			"See `rulebook vouch --help`, or `rulebook salvage --help` if most are empty")
+			"Put the real disks back. Failing that, see `rulebook vouch --help`, or `rulebook salvage --help` if most are empty")
 	case r.leaderless() && len(r.shunned()) > 0:
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for an operator: the history of %s contradicts the one that this replica follows. "+
 			"Set that data aside, and start again on an empty disk", strings.Join(r.shunned(), ", ")))
@@ -66,6 +68,37 @@ func (r *voting) obstacle() *Unserved {
 		return r.unserved(protocol.Joining, "is catching up; try another replica")
 	}
 	return nil
+}
+
+// whyTooFew is for a voter that reaches a majority, of which too few count.
+func (r *voting) whyTooFew() string {
+	if r.mayBeOnlyCutOff() {
+		return "too few of the voters that it reaches count yet. " + r.cure()
+	}
+	return "too many voters have restarted to rule out old disks, or this is the first start. " + r.cure()
+}
+
+// cure names an override only if the missing voters may really be down.
+func (r *voting) cure() string {
+	if r.mayBeOnlyCutOff() {
+		return "They may be running: if this lasts, check the network between them"
+	}
+	return "Start the missing ones. Only if you cannot, see `rulebook vouch --help`"
+}
+
+// mayBeOnlyCutOff reports whether the silence of the others says little: this voter has just been held up, or they are heard elsewhere.
+func (r *voting) mayBeOnlyCutOff() bool {
+	return r.roster.WasHeldUp() || r.roster.AnyServing() || r.roster.AllHeardSomewhere()
+}
+
+// knowsOfService reports whether there is any sign that the cluster has got beyond its first state.
+func (r *voting) knowsOfService() bool {
+	for _, p := range r.roster.Following() {
+		if p.Report.Last > 1 {
+			return true
+		}
+	}
+	return r.Book.KnowsOfChanges()
 }
 
 const stuckChange = "a change of voters is under way, and needs a majority both before and after it. Start the missing ones, or see `rulebook salvage --help`"
@@ -116,7 +149,9 @@ func (r *voting) describe(s *status.Status) {
 	s.Alarms = append(s.Alarms, r.memoryAlarms()...)
 	s.Role, s.Blank = status.Follower, r.raft.Standing() == consensus.Blank
 	s.MissedOverride, s.LeftWitness = r.raft.MissedOverride(), r.raft.LeftWitness()
-	s.SnapshotOnlyAt = r.awaitedLearners()
+	if s.SnapshotOnlyAt = r.awaitedLearners(); r.laterVoters != nil && !r.serving() {
+		s.LaterVoters = voters.List{Revision: r.laterVoters.Revision, Members: r.laterVoters.Members}
+	}
 	s.Margin, s.StalledBy, s.Excused = r.margin(), r.stalledBy(), r.excused()
 	s.Alarms = append(s.Alarms, r.excusalAlarms()...)
 	if s.Doubt = r.doubt(); s.Doubt != nil {

@@ -7,11 +7,14 @@ import (
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // An override may lose revocations, so its operator first gives their names to every voter in reach. Whichever of them
 // leads next logs those that its state lacks, before any other command. Their batch keeps the logged time as it was,
 // so no schedule falls due before them. They are ordinary commands in that operator's name, at every format level.
+//
+// The names also travel with every vote. So a voter that was out of reach owes them too, before it can win an election.
 
 // Owed has the operator who wants a name revoked, by that name.
 type Owed map[string]string
@@ -32,6 +35,26 @@ func (r *Replica) Owed() Owed {
 		return v.owed
 	}
 	return nil
+}
+
+// withOwed adds the names to a packet that gives a vote.
+func (r *Replica) withOwed(p consensus.Packet) Packet {
+	if owed := r.Owed(); len(owed) > 0 && p.GivesVote() {
+		return Packet{Packet: p, Note: &Note{Owed: maps.Clone(owed)}}
+	}
+	return Packet{Packet: p}
+}
+
+// hearOwed comes before the vote is counted. It takes a voter's word, which could log the same by leading.
+func (r *voting) hearOwed(p Packet) {
+	if p.Note == nil || !p.GivesVote() || !r.entitled(p.From) {
+		return
+	}
+	for name, by := range p.Note.Owed {
+		if r.owed[name] == "" {
+			r.owed[name], r.paidIn = by, 0
+		}
+	}
 }
 
 // payOwed reports whether other commands may be ordered. A leader that owes any must first have executed the log that it inherited.

@@ -9,3 +9,5 @@ import "testing"
 func TestOutages(t *testing.T) { search(t, RunOutages) }
 
 func TestChangesOfVoters(t *testing.T) { search(t, RunChanges) }
+
+func TestChangesOfVotersWithNotes(t *testing.T) { searchAtMost(t, *seeds/5, RunChangesWithNotes) }

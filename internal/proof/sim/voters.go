@@ -18,11 +18,23 @@ import (
 type changes struct {
 	founders    cluster.File
 	memberships []consensus.Set // all that an operator has asked for
+	// notes has the voters note their lists outside their disks, and shake hands before their first packet.
+	// Without it, every folder of credentials is read-only, and a packet may overtake a handshake.
+	notes bool
 }
 
 // RunChanges is Run with an operator who keeps adding and removing voters, heedless of the storm.
 // Disks go old as far as rule 16 allows, and a removed voter may return on one that knows nothing of its removal.
 func RunChanges(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
+	return runChanges(rules, seed, trace, false)
+}
+
+// RunChangesWithNotes is the same, with voters that note their lists outside their disks. No note may keep them from serving.
+func RunChangesWithNotes(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
+	return runChanges(rules, seed, trace, true)
+}
+
+func runChanges(rules *Rules, seed uint64, trace io.Writer, notes bool) (Stats, error) {
 	rng := rand.New(rand.NewPCG(seed, 2))
 	least := 1 + rng.IntN(5)
 	w := newWorld(rules, rng, least+rng.IntN(3), trace)
@@ -31,6 +43,7 @@ func RunChanges(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
 	return w.stats, w.play(sizes, func() {
 		w.weather = fairWeather
 		w.allowChanges()
+		w.notes = notes
 		w.brewStorm()
 		w.spares = pick(w, 0, .5)
 		w.keepStriking(pick(w, 30*time.Millisecond, 200*time.Millisecond), func() { w.changeAtRandom(least, least+2) })
@@ -65,9 +78,25 @@ func (w *world) allowChanges() {
 // shakeHands has a host call another that it can reach, if it knows where that is. One that serves calls removed voters too.
 func (w *world) shakeHands(h *host) {
 	other := w.anyHost()
-	if h.boot == nil || other.boot == nil || h == other || w.isCut(h.voter, other.voter) || w.isCut(other.voter, h.voter) {
-		return
+	if h.boot != nil && other.boot != nil && h != other && !w.isCut(h.voter, other.voter) && !w.isCut(other.voter, h.voter) {
+		w.shakeHandsWith(h, other)
 	}
+}
+
+// greet reports whether a packet may pass from one boot to another. If they have yet to shake hands, it begins that.
+func (w *world) greet(from, to *host) bool {
+	caller, called := from.boot, to.boot
+	if !w.notes || slices.Contains(caller.greeted, called) {
+		return true
+	}
+	if called != nil && !w.isCut(from.voter, to.voter) {
+		w.shakeHandsWith(from, to)
+		called.on(0, func() { caller.on(0, func() { caller.greeted = append(caller.greeted, called) }) })
+	}
+	return false
+}
+
+func (w *world) shakeHandsWith(h, other *host) {
 	caller, called := h.boot, other.boot
 	greeting, verdict := caller.replica.Book.Word(), called.replica.Book.Word()
 	if h.knows(other.voter) || greeting.Serves != nil && caller.replica.File.Removed(other.who.Name) {
@@ -107,9 +136,13 @@ func (w *world) followFile(h *host) {
 	}
 	list := h.boot.replica.File.Voters()
 	h.disk.voters, h.disk.orders = list, h.boot.replica.File.Orders
+	if w.notes && !h.readOnly {
+		h.note = list
+		h.note.Orders = h.disk.orders
+	}
 	if h.boot.replica.Removed() {
 		w.note("stopped, being removed", h.voter)
-		h.disk.removed = true
+		h.disk.removed, h.notedRemoval = true, w.notes && !h.readOnly
 		h.stop()
 		w.hangUp(h)
 	}
@@ -129,7 +162,10 @@ func (h *host) ownFile() cluster.File {
 		return h.w.file
 	}
 	f := h.w.founders.Following(h.told).Following(h.disk.voters)
-	f.Orders = h.disk.orders
+	if f.Orders = h.disk.orders; h.note.Changes > 0 && h.note.After(f.Revision) {
+		f = f.Following(h.note)
+		f.Orders = h.note.Orders
+	}
 	return f
 }
 

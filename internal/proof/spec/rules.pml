@@ -1,5 +1,5 @@
 /*
- * Raft, with rules 2 to 7 of trust.go, an operator's vouch, and rules 10 to 18 of README.md.
+ * Raft, with rules 2 to 7 of trust.go, an operator's vouch, and rules 10 to 19 of README.md.
  *
  * This file holds the state and the steps. safety.pml takes the steps in every order, and
  * events.pml takes them in the order of one outage. Defining NO_x removes rule x, or a part of it.
@@ -81,6 +81,9 @@ typedef Voter {
 	Set excusals;   /* those that excuse */
 	Set gave;       /* the open items to which any boot of this voter gave a word that counts */
 	Set sure;       /* and gave it as proven or witnessed */
+#ifdef NOTES
+	byte note;      /* rule 19: the last change of voters that it has known to be committed. It outlives the disk */
+#endif
 	Witness elsewhere /* on its other machine */
 }
 
@@ -97,6 +100,9 @@ Set changes;            /* the entries that add or remove a voter */
 Set seats;              /* the entries that excuse or readmit any */
 Set open;               /* the items that still lack a quorum */
 Set compacted;          /* the items whose counter has replaced its committed log with a snapshot */
+#ifdef NOTES
+Set superseded;         /* the open items whose counter has heard of a change that it lacks */
+#endif
 byte era;               /* the first term of the history that a vouch began, or 0 */
 Set voided;             /* with PARDON, the excusals and readmissions that the new history ignores */
 
@@ -238,8 +244,16 @@ inline weigh(who, n) {
 #define Founds(who, n) (termOf[n] == era && Vouched(who) && v[who].founder)
 #endif
 
-/* A boot's vote or acknowledgement reaches the counter. */
+/* Rule 19. A note is a list, so it shows nothing if the voters are the same again. */
+#define Supersedes(who, log) (!Holds(log, v[who].note) && members[v[who].note] != members[log])
+
+/* A boot's vote or acknowledgement reaches the counter, which has heard its note before. */
 inline give(who, n) {
+#if defined(NOTES) && defined(NO_19_PEERS)
+	superseded = superseded | (Supersedes(who, logOf[n]) && (v[who].campaign == n || v[who].leads && v[who].disk.term == termOf[n])) << n;
+#elif defined(NOTES) && !defined(NO_19)
+	superseded = superseded | Supersedes(who, logOf[n]) << n;
+#endif
 	weigh(who, n);
 	v[who].gave = v[who].gave | Bit(n);
 	v[who].sure = v[who].sure | (worth || Founds(who, n)) << n
@@ -247,6 +261,9 @@ inline give(who, n) {
 
 inline close(itemSet) {
 	open = open & ~(itemSet);
+#ifdef NOTES
+	superseded = superseded & open;
+#endif
 	for (i : 0 .. N - 1) {
 		v[i].gave = v[i].gave & open; v[i].sure = v[i].sure & open; v[i].asked = v[i].asked & open
 	}
@@ -266,6 +283,10 @@ inline follow(who, newTerm) {
 
 /* Rule 6. */
 inline learn(who) {
+#ifdef NOTES
+	lastOf(changes & path[v[who].disk.log] & known[v[who].disk.term]);
+	v[who].note = (last > v[who].note && !v[who].old -> last : v[who].note); /* an old boot may already have given its word without it */
+#endif
 	if
 	:: path[v[who].disk.log] & known[v[who].disk.term] & v[who].fresh -> v[who].old = false; v[who].fresh = 0
 	:: else
@@ -298,8 +319,16 @@ inline takeOffice() {
 #define Overridden(m) false
 #endif
 
+#if defined(NOTES) && defined(NO_19_ACKS)
+#define Superseded (superseded & Bit(item) && !IsEntry(item))
+#elif defined(NOTES)
+#define Superseded (superseded & Bit(item))
+#else
+#define Superseded false
+#endif
+
 /* Rule 3, in one membership. */
-#define Quorum(m) (2 * Votes(trusted & (m)) > Votes(m) || ((m) & ~present) == 0 && !Overridden(m))
+#define Quorum(m) (2 * Votes(trusted & (m)) > Votes(m) || ((m) & ~present) == 0 && !Overridden(m) && !Superseded)
 
 /* Rule 14, while the log holds a change. AS_LIBRARY is the Raft library's rule: the former membership, until the counter applies the change. */
 #define Joint (Quorum(members[last]) && (Settled || Quorum(former[last])))

@@ -6,6 +6,7 @@
  * A lost disk is empty, or is the one that a witness on another machine describes. With ANY_DISK it
  * may have any term, either vote, and any log that has existed, on any branch.
  * With TOGETHER one entry may excuse and readmit any number of voters, and add or remove one besides.
+ * With NOTES the voters keep the notes of rule 19, and may lose them. Rule 16 then spares any past membership in which one has a later note.
  * SNAPSHOTS lets a replica install a snapshot. VOUCH lets one candidate begin a new era: the
  * operator's word is true unless MISTAKEN is defined, and with PARDON it also ends every excusal.
  */
@@ -34,7 +35,7 @@ byte boots;
 byte doubtful;                       /* the voters that are not proven */
 byte me, other, which, term, choice; /* zero between steps */
 bit tolerated = true;                /* the run has kept within rule 16 */
-hidden byte total, voters, next, fits;
+hidden byte total, voters, next, fits, warned;
 
 /* Puts in found the witness that the next boot will see. */
 inline shutDown(who, how) {
@@ -57,6 +58,7 @@ inline shutDown(who, how) {
 #else
 #define Few(m) (2 * Votes(voters & (m)) <= Votes(m))
 #endif
+#define Safe(m) (Few(m) || warned & (m))
 inline checkOld(more) {
 	voters = more;
 	for (j : 0 .. N - 1) { voters = voters | v[j].old << j }
@@ -64,8 +66,12 @@ inline checkOld(more) {
 	fits = Few(members[last]);
 #ifndef NO_16_PAST
 	for (j : 0 .. N - 1) {
+		warned = 0;
+#ifdef NOTES
+		for (k : 0 .. N - 1) { warned = warned | Supersedes(k, v[j].disk.log) << k }
+#endif
 		lastOf(changes & path[v[j].disk.log]);
-		fits = fits && Few(members[last]) && (last == 0 || known[v[j].disk.term] & Bit(last) || Few(former[last]))
+		fits = fits && Safe(members[last]) && (last == 0 || known[v[j].disk.term] & Bit(last) || Safe(former[last]))
 	}
 #endif
 	skip
@@ -115,6 +121,16 @@ inline mayCompact() {
 #endif
 	skip
 }
+
+/* A note may go back together with its disk. */
+#ifdef NOTES
+bit forgets; /* zero between steps */
+#define mayLoseNote() pick(forgets, 1)
+#define loseNote(who) v[who].note = (forgets -> 0 : v[who].note)
+#else
+#define mayLoseNote() skip
+#define loseNote(who) skip
+#endif
 
 #ifdef TOGETHER
 #define MayChangeWith(subjects) true
@@ -212,6 +228,7 @@ end:
 			d_step { shutDown(me, other); boot(me); skip }
 #ifdef ANY_DISK
 		:: boots < BOOTS -> /* it restarts on any disk */
+			mayLoseNote();
 			pick(other, MACHINES); pick(which, items); term = (which -> termOf[which] : 0); pick(term, TERMS); pick(choice, 1);
 			d_step {
 				checkOld(Bit(me));
@@ -219,18 +236,19 @@ end:
 				:: fits && IsEntry(which) ->
 					shutDown(me, other);
 					v[me].disk.term = term; v[me].disk.voted = choice; v[me].disk.log = which; v[me].old = true;
-					boot(me)
+					loseNote(me); boot(me)
 				:: else
 				fi;
 				skip
 			}
 #else
 		:: boots < BOOTS -> /* it restarts on an empty disk, or on the one that it left on its other machine */
+			mayLoseNote();
 			other = (v[me].elsewhere.commit -> MOVE : POWER_CUT); pick(choice, other != POWER_CUT);
 			d_step {
 				countsAsOld(me); checkOld(total << me);
 				if
-				:: fits -> shutDown(me, choice * other); copyDisk(v[me].disk, found.saved); v[me].old = total; boot(me)
+				:: fits -> shutDown(me, choice * other); copyDisk(v[me].disk, found.saved); v[me].old = total; loseNote(me); boot(me)
 				:: else
 				fi;
 				skip
@@ -253,6 +271,9 @@ end:
 			skip
 		}
 done:	me = 0; other = 0; which = 0; term = 0; choice = 0
+#ifdef NOTES
+		forgets = 0
+#endif
 	}
 	od
 }

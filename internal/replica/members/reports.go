@@ -41,6 +41,8 @@ type Report struct {
 
 	Untried []protocol.Hash `json:",omitempty"` // see upgrade.Compiler.Untried
 
+	Stranger string `json:",omitempty"` // a voter that its ledger never had, for which it is about to halt
+
 	Choice *Choice `json:",omitempty"`
 
 	Disk          status.Disk `json:",omitzero"` // only while it is tight

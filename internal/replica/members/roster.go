@@ -291,6 +291,16 @@ func (r *Roster) Severed() (names []string) {
 	return names
 }
 
+// AllHeardSomewhere reports whether every voter that is out of reach is heard by one that is not.
+func (r *Roster) AllHeardSomewhere() bool {
+	for voter := range r.Others() {
+		if !r.Reachable(voter) && !r.heardByAnother(voter) {
+			return false
+		}
+	}
+	return true
+}
+
 func (r *Roster) heardByAnother(voter int) bool {
 	for _, p := range r.InReach() {
 		if p.Report.RoundTrips[voter] != 0 && r.loop.Elapsed()-p.ReportedAt < SilenceTicks*consensus.TickInterval {
