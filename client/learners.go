@@ -7,7 +7,7 @@ import (
 	"example.com/rulebook/api/voters"
 )
 
-// A learner answers pings and calls, but passes on no operator's command. A search that it
+// A learner answers pings, but passes on no call and no operator's command. A search that it
 // has set off would end at once, with the same learner or another, so the client then tries the voters first.
 type learners struct {
 	members []voters.Member // as any replica last listed them

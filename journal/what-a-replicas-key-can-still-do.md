@@ -7,7 +7,7 @@ Rulebook withstands replicas that fail, and not replicas that lie. We went throu
 | An observer | Lie to the observers that it feeds, and make their calls fail | Seals and parcels would each need a signature, on the way of every batch. `docs/access.md` says so |
 | Several observers | Make the leader hand over, by inventing 8,192 boots | One key cannot. Refusing further boots instead would shut out sound observers for the whole term, and a hand-over loses nothing |
 | A revoked observer | Answer clients that still dial its address | It must also hold that address. Clients would have to ask the voters, which observers exist to spare. An honest observer stops serving once it is revoked, and its clients leave |
-| A learner | Call in any name, and cause elections | A learner serves real clients in their own names, and can need an election in order to follow. It is a voter's key within minutes, and `docs/voters.md` says to guard it as one |
+| A learner | Cause elections | A learner can need an election in order to follow. It is a voter's key within minutes, and `docs/voters.md` says to guard it as one |
 | A learner | Lead a replica that was just vouched for | An override goes to the longest log, and a learner's may be the only one with the answered calls |
 | A removed voter | Stop the cluster through a replica that has not heard of the removal | To that replica it is a voter, whose term it takes and passes on. A bound on each jump would not help, since many jumps reach any term. The others must take a higher era from that replica, since a `resolve` spreads that way. `docs/voters.md` says to rotate, which ends the key |
 
@@ -17,7 +17,6 @@ Each would pass its expected failure, and leave the bug.
 
 - **Refusing a huge term from a removed voter.** We tried the attack without one, in the simulator. The key gave the voter that had missed the removal one empty batch, only three terms ahead. The leader then crashed, and that voter was elected for its newer log.
   It replaced final batches, and the checker reported a loss. Without the forged batch the same story passed. So the key can lose answers as well as stop the cluster, and only signed votes would prevent either.
-- **Holding a learner's calls to `relays`, as an observer's are.** Plain HTTP callers whom a balancer sends to a learner would then be refused during every move. The key could still copy the state and cause elections.
 - **Remembering each observer's boot in fewer bytes.** A window of bits would take 520 and not 32,768, so a hand-over would need over a hundred keys at once. But allowances refill, so one key would still get there in about two weeks.
   Forgetting a boot within a term could order its parcel twice.
 

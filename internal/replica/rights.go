@@ -11,6 +11,7 @@ import (
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/replica/wire"
 )
 
@@ -118,15 +119,22 @@ func (r *voting) mayHaveOneVoter() bool {
 
 func (r *Replica) learning() bool { return r.Self != 0 && r.File.Voter(r.Self).Stage == voters.Learner }
 
-// mayComeFromLearner allows what callers ask for, and the learner's own vote on a module.
+// mayComeFromLearner allows a ping that leaves no trace, and the learner's own vote on a module. A call could be in any name,
+// so it must bear an observer's stamp, for which the state machine holds it to the list of relays.
 func mayComeFromLearner(learner int, cmd []byte) bool {
-	return command.IsCallOrPing(cmd) || command.IsVoteBy(cmd, learner)
+	var e command.Envelope
+	if !command.IsCallOrPing(cmd) || e.Parse(cmd) != nil {
+		return command.IsVoteBy(cmd, learner)
+	}
+	return len(e.Stamps) > 0 || e.Kind == command.KindPing && e.ID == command.ID{}
 }
 
 // beyondRights refuses at a learner what the leader would not take from it.
-func (r *Replica) beyondRights(command []byte) *Unserved {
-	if !r.learning() || mayComeFromLearner(r.Self, command) {
-		return nil
+func (r *Replica) beyondRights(b order.Bundle) *Unserved {
+	for commands := (wire.Reader{Rest: b.Commands}); r.learning() && len(commands.Rest) > 0; {
+		if !mayComeFromLearner(r.Self, commands.Sized()) {
+			return r.unserved(protocol.Joining, "is a learner, and passes on no call and no operator's command; try a voter")
+		}
 	}
-	return r.unserved(protocol.Joining, "is a learner, and passes on no operator's command; try a voter")
+	return nil
 }

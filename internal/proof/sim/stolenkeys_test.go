@@ -12,9 +12,7 @@ import (
 )
 
 func TestALearnersKeyCannotCallInAnothersName(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the forged call was ordered") {
-		return
-	}
+	t.Parallel()
 	withThreeVoters(t, withALearner, func(s *story) {
 		leader, forged := s.machines[s.lastLeader], s.newCall("balance", args{From: "2"})
 		before := leader.boot.replica.Status().Index
@@ -24,6 +22,24 @@ func TestALearnersKeyCannotCallInAnothersName(t *testing.T) {
 		})
 		if s.runFor(time.Second); leader.boot.replica.Status().Index > before {
 			t.Error("the forged call was ordered")
+		}
+	})
+}
+
+// A learner that is some terms ahead can follow only after an election, and a thief can say that it is.
+func TestALearnersKeyCannotCauseAnElection(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the leader has called an election") {
+		return
+	}
+	withThreeVoters(t, withALearner, func(s *story) {
+		s.runFor(3 * time.Second)
+		leader := s.machines[s.lastLeader]
+		term := leader.disk.Term
+		s.impersonate(4, leader, func(p *replica.Packet) {
+			p.Raft = &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: new(p.Term + 1)}
+		})
+		if s.runFor(time.Second); leader.disk.Term != term {
+			t.Error("the leader has called an election")
 		}
 	})
 }
