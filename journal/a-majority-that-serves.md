@@ -1,6 +1,6 @@
 # A majority that serves
 
-[spec/README.md](../internal/proof/spec/README.md#rules-10-to-18) states these rules, with their counterexamples and the bounds of each search.
+[spec/README.md](../internal/proof/spec/README.md#rules-10-to-19) states these rules, with their counterexamples and the bounds of each search.
 This entry says how we chose them, and what [building the witness and excusal](#building-the-witness-and-excusal) taught us.
 
 ## The problem
