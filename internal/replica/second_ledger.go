@@ -27,7 +27,7 @@ func (r *voting) checkSecondLedger() {
 			"and the other lacks all that it has answered since. Save that with `rulebook salvage FILE --from %s`. "+
 			"Then stop this replica, move its data folder aside, and start it again", s.stranger, r.who.Name))
 	}
-	if r.secondLedger.checking || r.secondLedger.stranger != "" || !r.serving() || r.Catalog() == nil {
+	if r.secondLedger.checking || r.secondLedger.stranger != "" || !r.serving() {
 		return
 	}
 	for _, o := range r.Book.UnlistedPromotions() {
@@ -45,24 +45,33 @@ func (r *voting) checkSecondLedger() {
 
 // neverAdmitted reports whether the released state lacks an order's member, and no override can have lost that.
 func (r *voting) neverAdmitted(o voters.Order) bool {
-	_, number := r.Catalog().Voters.Find(o.Name)
-	return number == 0 && (o.Era == r.releasedRevision().Era || len(r.raft.History().Kept) == 0)
+	return !r.hasAdmitted(o.Name) && (o.Era == r.releasedRevision().Era || len(r.raft.History().Kept) == 0)
 }
 
-// noteStranger leaves time for two reports. Once this voter has halted, the others may lack the majority to find out for themselves.
+// noteStranger leaves time for a few reports, and for the leader's answer. Once this voter has halted, the others may lack the majority to find out for themselves.
 func (r *voting) noteStranger(name string) {
 	if r.secondLedger.stranger == "" {
-		r.secondLedger.stranger, r.secondLedger.haltAt = name, r.loop.Ticks()+2*members.ReportTicks
+		r.secondLedger.stranger, r.secondLedger.haltAt = name, r.loop.Ticks()+4*members.ReportTicks
 	}
 }
 
-// hearOfStranger takes the finding of another voter that follows the same leader.
+// hearOfStranger takes the finding of this voter's leader, whose log it has. A leader takes a follower's, and so passes it on.
 func (r *voting) hearOfStranger(p Packet) {
-	name, c := p.Note.Report.Stranger, r.Catalog()
-	if name == "" || c == nil || !r.serving() || p.Term != r.raft.Term() || !r.raft.Voters().Has(p.From) {
+	name := p.Note.Report.Stranger
+	if name == "" || p.Term != r.raft.Term() {
 		return
 	}
-	if _, number := c.Voters.Find(name); number == 0 {
+	leadsIt := r.raft.Leads() && r.serving() && r.raft.Voters().Has(p.From) && !r.hasAdmitted(name)
+	if leadsIt || p.From == r.raft.Leader() {
 		r.noteStranger(name)
 	}
+}
+
+func (r *voting) hasAdmitted(name string) bool {
+	c := r.Catalog()
+	if c == nil {
+		return true // for all that it knows
+	}
+	_, number := c.Voters.Find(name)
+	return number != 0
 }
