@@ -191,7 +191,9 @@ func (a *audit) apprentice(c change) {
 		go func() { a.awaitFolder(i); cancel() }()
 		_, _ = a.Workshop.Run(ctx, c.args...) // it waits for the learner, until it is interrupted
 		a.start(i)
-		a.mustAnswer("it is a learner", i)
+		if !eventually(patience/2, func() bool { return a.status(i).State == "serving" }) {
+			a.fail("door", "a learner has not caught up: %+v", a.status(i))
+		}
 		side := append(a.lineup()[:len(voters)/2], i)
 		heal := a.isolate("both", side...)
 		time.Sleep(4 * time.Second)
