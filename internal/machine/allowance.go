@@ -18,6 +18,9 @@ func (m *Machine) batchHasRoom(e *execution) bool {
 	return used+e.replaces <= mostReplaced || used == 0 || e.replaces == 0 || !release.BatchesHaveAnAllowance.At(m.catalog.Level)
 }
 
+// Wanted returns the bytes that the calls of the last batch replaced, or would have but for its allowance. It is no part of the state.
+func (m *Machine) Wanted() int { return int(m.undo.replaced + m.undo.refused) }
+
 // refuseForBatch uses the code at which the Go clients of every release send a call again at once.
 func (e *execution) refuseForBatch() {
 	*e = execution{needs: settings.NoRoom}

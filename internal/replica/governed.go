@@ -39,8 +39,19 @@ func (s *standstill) tick(idleWithWork bool, last uint64) {
 
 func (s *standstill) lasts() bool { return s.ticks >= standstillTicks }
 
+// idle reports whether a leader has nothing to wait for. While no majority is fit to set the pace, any leader would wait for it to execute.
+func (r *voting) idle() bool {
+	last := r.raft.Last()
+	return !r.applier.Working() && r.raft.Commit() == last && (r.plan.Quorum > 0 || r.settled() == last)
+}
+
 // Advice returns what the front door should tell clients. Any goroutine may call it.
 func (r *Replica) Advice() *govern.Advice { return &r.advice }
+
+// largest returns the most that one client has unanswered, here or at an observer below. What the door saw last may be long over.
+func (r *Replica) largest() int {
+	return max(min(r.advice.Largest(), r.intake.Waiting()), r.feeder.Largest())
+}
 
 // condition fills in the vitals that may change from one tick to the next.
 // It leaves out a module that this host has been unable to run for fewer than so many ticks.
@@ -83,8 +94,8 @@ func (r *voting) reach(own *govern.Vitals) int {
 
 // vitals takes a reading for the next report.
 func (r *voting) vitals() govern.Vitals {
-	v := govern.Vitals{Waiting: r.intake.Waiting(), Queued: r.queue.Waiting(), Largest: max(r.advice.Largest(), r.feeder.Largest()), Memory: r.Memory}
-	v.Feeds = !r.feeder.Idle()
+	v := govern.Vitals{Waiting: r.intake.Waiting(), Queued: r.queue.Waiting(), Largest: r.largest(), Memory: r.Memory}
+	v.Feeds, v.Congested = !r.feeder.Idle(), r.queue.Congested()
 	r.meter.Read(r.loop.Elapsed(), &v)
 	r.condition(&v, 0)
 	return v
@@ -94,6 +105,7 @@ func (r *voting) govern() {
 	own := r.roster.Own()
 	c := govern.Cluster{Size: r.roster.Counted().Len(), Voters: r.voters[:0], Leader: r.raft.Leader(), Gap: r.scale.batchGap}
 	c.Saving = time.Duration(r.saving) * consensus.TickInterval
+	c.Fit = r.width.Fit(0)
 	c.CannotRead = r.reads.trouble() != ""
 	c.Committed = r.raft.Holds(consensus.Position{Term: r.raft.Term(), Index: r.raft.Commit()})
 	c.Voters = append(c.Voters, govern.Voter{Vitals: own.Vitals, Number: r.Self, Site: r.who.Site, RoundTrips: own.RoundTrips})
@@ -127,6 +139,7 @@ func (r *voting) govern() {
 	r.advice.SetMajorityHeardAt(r.roster.MajorityHeardAt())
 	r.advice.SetSide(r.plan.Side)
 	r.noSpare = r.plan.NoSpare
+	r.loop.SetCongested(r.plan.Patient)
 	if r.advice.Set(r.plan.Limit, elsewhere); elsewhere != nil && last.Elsewhere == nil {
 		r.Log.Info("sending clients elsewhere", "to", elsewhere)
 	}
@@ -165,14 +178,40 @@ func (r *voting) sweepIsDue() bool {
 
 // pace turns the plan into bounds for the leader's queue, by the latest attestations.
 func (r *voting) pace() order.Pace {
-	pace := order.Pace{Gap: r.plan.Gap, Executed: r.raft.Last(), Window: r.plan.Window, TopSpeed: r.plan.TopSpeed}
-	if r.plan.Quorum > 0 && r.raft.Leads() {
-		executed := make([]uint64, 0, 16)
-		for _, voter := range r.plan.Pacers {
-			executed = append(executed, r.attestedBy[voter])
-		}
-		slices.Sort(executed)
-		pace.Executed = executed[len(executed)-r.plan.Quorum]
+	if !r.raft.Leads() {
+		return order.Pace{}
+	}
+	pace := order.Pace{
+		Gap: r.plan.Gap, Window: r.plan.Window, TopSpeed: r.plan.TopSpeed,
+		Settled: r.settled(), Saving: time.Duration(r.saving) * consensus.TickInterval, Width: r.width,
+	}
+	if pace.Executed = pace.Settled; r.plan.Quorum > 0 {
+		pace.Executed = r.attestedByAtLeast(r.plan.Quorum, consensus.SetOf(r.plan.Pacers...))
+	}
+	if r.keeper.Live() && r.raft.Holds(r.applier.Head().Position) {
+		pace.Own = r.applier
 	}
 	return pace
+}
+
+// settled returns the last batch that a majority has saved and executed. A leader may know that before it has executed the batch itself.
+func (r *voting) settled() uint64 {
+	last := r.attestedByAtLeast(r.roster.Majority(), r.roster.Counted())
+	if r.keeper.Live() {
+		last = max(last, r.applier.Base().Index)
+	}
+	return min(last, r.raft.Last())
+}
+
+// attestedByAtLeast returns the last batch that so many of some voters have attested.
+func (r *voting) attestedByAtLeast(n int, voters consensus.Set) uint64 {
+	batches := make([]uint64, 0, 16)
+	for voter := range voters.All() {
+		batches = append(batches, r.attestedBy[voter])
+	}
+	if n > len(batches) {
+		return 0
+	}
+	slices.Sort(batches)
+	return batches[len(batches)-n]
 }

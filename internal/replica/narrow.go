@@ -82,7 +82,7 @@ func (r *voting) majorityDelay(delay func(*members.Peer) time.Duration) time.Dur
 func (r *voting) watchLink() {
 	var prompt, delayed int
 	var late time.Duration
-	if own := r.roster.Own().Queueing; r.raft.Leads() && own > longQueue+handOffs*r.loop.Delay()+r.loop.SlackTime() {
+	if own := r.roster.Own().Queueing; r.raft.Leads() && own > longQueue+handOffs*r.loop.Delay()+r.loop.OwnSlackTime() {
 		late = r.majorityDelay(lateness)
 		for _, p := range r.roster.InReach() {
 			switch {

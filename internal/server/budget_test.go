@@ -28,6 +28,7 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -90,6 +91,8 @@ func calls(n int, method string, data []byte, frameSize int, end bool) func(io.W
 
 const fullFrame = 16 << 10
 
+var unreadCalls = map[string]int{"unread replies": 32, "unread answers over HTTP/2": 16}
+
 // hoards are the ways of making a replica hold memory. Each takes at least a MiB, and is within the limits for one connection.
 func hoards() map[string]func(io.Writer) {
 	large := make([]byte, api.MaxMessageBytes)
@@ -100,7 +103,7 @@ func hoards() map[string]func(io.Writer) {
 		"crumbs":          calls(1, "Call", most[:100_000], 1, false),
 		"empty calls":     calls(128, "Call", nil, fullFrame, false),
 		"unknown methods": calls(8, "Stream", bytes.Repeat(encoded(unknown), 3), fullFrame, false),
-		"unread replies":  calls(32, "Call", encoded(&api.Command{Method: "pad", Json: `{"amount": 100000}`}), fullFrame, true),
+		"unread replies":  calls(unreadCalls["unread replies"], "Call", encoded(&api.Command{Method: "pad", Json: `{"amount": 100000}`}), fullFrame, true),
 		"calls after their resets": func(w io.Writer) {
 			r := newRude(w)
 			r.AllowIllegalWrites = true
@@ -116,7 +119,7 @@ func hoards() map[string]func(io.Writer) {
 			}
 		},
 		"half bodies over HTTP/2":    posts(128, "add", "{", false),
-		"unread answers over HTTP/2": posts(16, "pad", `{"amount": 100000}`, true),
+		"unread answers over HTTP/2": posts(unreadCalls["unread answers over HTTP/2"], "pad", `{"amount": 100000}`, true),
 		"half a body": func(w io.Writer) {
 			fmt.Fprintf(w, "POST /v1/call/add HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(large), most)
 		},
@@ -153,20 +156,33 @@ func TestACallerCannotExhaustMemory(t *testing.T) {
 	all[framed.Protocol] = func(w io.Writer) { w.Write(withHeader(0, make([]byte, api.MaxMessageBytes))[1:1_000_000]) }
 	for name, send := range all {
 		t.Run(name, func(t *testing.T) {
-			config := cluster.Credentials(t, "caller").ClientTLS("")
-			if name == framed.Protocol {
-				config.NextProtos = []string{name}
+			// A name that is owed many replies is refused. So each such hoard has a name of its own, and all its calls are in before any runs.
+			backend, together := server.Backend(cluster.Replicas[0].Node), unreadCalls[name]
+			held := detained{backend, make(chan func(), connections*together+1)}
+			if together > 0 {
+				backend = held
 			}
-			address := cluster.Frugal(t, cluster.Replicas[0], limit)
+			address := cluster.Beside(t, cluster.Replicas[0], server.Config{Backend: backend, Budget: limit})
 			operator := newCurl(t, address, cluster.Credentials(t, "operator").ClientTLS(""))
 			var conns []net.Conn
 			var closings []<-chan struct{}
-			for range connections {
+			for i := range connections {
+				caller := "caller"
+				if together > 0 {
+					caller = fmt.Sprintf("caller%d-%d", together, i)
+					cluster.Admit(t, caller, cluster.Credentials(t, "caller").Grant)
+				}
+				config := cluster.Credentials(t, caller).ClientTLS("")
+				if name == framed.Protocol {
+					config.NextProtos = []string{name}
+				}
 				conn, err := tls.Dial("tcp", address, config)
 				must(t, err)
 				defer conn.Close()
 				conns, closings = append(conns, conn), append(closings, hoard(conn, send))
+				held.releaseTogether(together, closings[i])
 			}
+			go held.releaseAll(t.Context())
 			servertest.Eventually(t, "the budget has closed all that do not fit", func() bool {
 				closings = slices.DeleteFunc(closings, isClosed)
 				return len(closings) <= fit && metric(t, operator, "rulebook_evictions_total") >= connections-fit

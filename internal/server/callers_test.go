@@ -26,6 +26,24 @@ func (d detained) Submit(command []byte, done func(machine.Receipt, error)) {
 
 func (d detained) SubmitAll(calls order.Bundle) { servertest.OneByOne(calls, d.Submit) }
 
+// releaseTogether lets so many commands go on once they have all come, or their connection has closed.
+func (d detained) releaseTogether(n int, closed <-chan struct{}) {
+	for range n {
+		select {
+		case goOn := <-d.waiting:
+			defer goOn()
+		case <-closed:
+			return
+		}
+	}
+}
+
+func (d detained) releaseAll(ctx context.Context) {
+	for ctx.Err() == nil {
+		d.releaseTogether(1, ctx.Done())
+	}
+}
+
 // Otherwise a caller with a short timeout could fill the replica's queue, which all callers share.
 func TestACallCountsAgainstItsCallerEvenIfThatGivesUp(t *testing.T) {
 	t.Parallel()

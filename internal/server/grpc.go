@@ -86,6 +86,9 @@ func (s *service) Call(ctx context.Context, command *api.Command) (*api.Answer, 
 	if refusal != nil && !refusal.Retryable {
 		connOf(ctx).toll.add(handlerToll)
 	}
+	if refusal == nil {
+		connOf(ctx).account.Queued(len(answer.Reply) + len(answer.Json))
+	}
 	return answer, grpcError(refusal)
 }
 

@@ -52,7 +52,7 @@ func (s *Server) takeCall(from *conn, r *h2.Request) bool {
 		return false
 	}
 	k := &quickCall{single: single{from: &from.singles}}
-	if !from.singles.hasRoom(len(r.Body)) {
+	if !from.singles.hasRoom(len(r.Body)) || !from.account.HasRoomForReply() {
 		k.refusal, from.socket.refused = tooMany, true
 		r.Reply(k, 0)
 		from.payToRead(frameCost)

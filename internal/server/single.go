@@ -12,6 +12,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/schema"
+	"example.com/rulebook/internal/server/budget"
 )
 
 // A single is a call that came by itself, and not on a stream.
@@ -25,6 +26,7 @@ type single struct {
 	from     *entrance
 	ticket   *ticket
 	halfFree atomic.Bool // see letGo
+	reply    budget.Reply
 	command  *api.Command
 	inJSON   bool
 	arrived  time.Time
@@ -93,9 +95,11 @@ func (s *Server) await(ctx context.Context, k *single) (*api.Answer, *api.Refusa
 func (k *single) start() {
 	from := k.from
 	k.inJSON, k.arrived, k.tries = k.command.Json != "", time.Now(), 1
+	hasRoom := from.conn.account.HasRoomForReply()
+	k.reply = from.conn.account.Expect()
 	if from.stopping.Err() != nil {
 		k.settle(stopping, nil)
-	} else if from.enter(k, k.arrived.Sub(from.began), k.command) == 0 {
+	} else if !hasRoom || from.enter(k, k.arrived.Sub(from.began), k.command) == 0 {
 		k.settle(tooMany, nil)
 	}
 }
@@ -131,6 +135,7 @@ func (k *single) deliver(t *ticket) {
 		k.from.blameMemory(refusal)
 		k.settle(refusal, nil)
 	} else {
+		k.from.conn.account.Made(&k.reply, t.unread())
 		k.settle(nil, func() {})
 	}
 }
@@ -177,7 +182,10 @@ func (s *Server) handBack(k *single, answer *api.Answer, given time.Time) {
 
 // letGo is called twice: when no try is under way any more, and when the caller has been answered or has gone. The later gives up the ticket.
 func (k *single) letGo() {
-	if k.halfFree.Swap(true) && k.ticket != nil {
+	if !k.halfFree.Swap(true) {
+		return
+	}
+	if k.from.conn.account.Paid(k.reply); k.ticket != nil {
 		k.ticket.giveUp()
 	}
 }

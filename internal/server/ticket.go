@@ -38,8 +38,6 @@ type entrance struct {
 	ctx  context.Context
 	conn *conn
 	line *fair.Line
-	// least is what an open call takes of the budget, as a part of fair.Room. A full queue then closes no connection.
-	least int
 }
 
 // A holder is a stream, or a single call.
@@ -88,7 +86,8 @@ func sizeOf(c *api.Command) int {
 
 // newEntrance takes what the budget is charged for each of its open calls.
 func (s *Server) newEntrance(ctx context.Context, c *conn, line *fair.Line, callBytes int64) entrance {
-	return entrance{Server: s, ctx: ctx, conn: c, line: line, least: int(max(callBytes*fair.Room/s.budget.Limit(), 1))}
+	line.Least = int(max(callBytes*fair.Room/s.budget.Limit(), 1))
+	return entrance{Server: s, ctx: ctx, conn: c, line: line}
 }
 
 func (e *entrance) newTicket(h holder, arrived time.Duration) *ticket {
@@ -99,13 +98,13 @@ func (e *entrance) newTicket(h holder, arrived time.Duration) *ticket {
 
 // hasRoom reports whether the line has a place and the bytes for a call of some size.
 func (e *entrance) hasRoom(size int) bool {
-	return e.line.Places() > 0 && max(size, e.least) <= e.line.Bytes()
+	return e.line.Places() > 0 && max(size, e.line.Least) <= e.line.Bytes()
 }
 
 // enter takes the first of some calls, as far as there are places, and says how many. The holder gets each back on some ticket.
 // Those that are sound share one, and so keep their order. It keeps nothing of the calls.
 func (e *entrance) enter(h holder, arrived time.Duration, calls ...*api.Command) (taken int) {
-	places := min(e.line.Places(), len(calls), ticketCalls)
+	places := min(e.line.Places(), len(calls), ticketCalls, e.advice.Together())
 	if places <= 0 {
 		return 0
 	}
@@ -115,7 +114,7 @@ func (e *entrance) enter(h holder, arrived time.Duration, calls ...*api.Command)
 		c, refusal, doubtful := calls[taken], tooMany, false
 		if now < c.Deadline && c.Deadline < soonest { // One that has passed may still fetch a receipt, and runs nothing.
 			refusal = tooLate
-		} else if sound.weight+max(sizeOf(c), e.least) <= room {
+		} else if sound.weight+max(sizeOf(c), e.line.Least) <= room {
 			refusal, doubtful = e.encode(sound, c, catalog, false)
 		}
 		switch {
@@ -124,7 +123,7 @@ func (e *entrance) enter(h holder, arrived time.Duration, calls ...*api.Command)
 		case refusal != nil:
 			e.turnAway(h, arrived, c, refusal)
 		default:
-			sound.add(c, e.least)
+			sound.add(c, e.line.Least)
 		}
 	}
 	if sound.take(); len(sound.calls) > 0 {
@@ -161,7 +160,7 @@ func (e *entrance) forecast() (now, soonest int64) {
 // enterAfterPing encodes a call again, once the catalog is known to be current.
 func (e *entrance) enterAfterPing(t *ticket, c *api.Command) {
 	kept := proto.CloneOf(c)
-	t.add(kept, e.least)
+	t.add(kept, e.line.Least)
 	t.take()
 	e.conn.toll.add(handlerToll)
 	e.conn.account.Hold(pingBytes)

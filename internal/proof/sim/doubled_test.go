@@ -22,10 +22,14 @@ func TestCommandsWaitForASnapshotThatTheyOvertakeUnlessItHangs(t *testing.T) {
 		r := c.slowWriter(time.Minute).boot.replica
 		r.Snapshot(r.Index(), func(error) {})
 		c.runFor(100 * time.Millisecond)
+		before, checked := r.Index(), false
+		c.after(4900*time.Millisecond, func() { // The calls go to replicas at random, and so take no fixed time.
+			if checked = true; r.Index()-before > (c.status().Index-before)/2 {
+				t.Error("it has replaced most records, and its snapshot holds them all")
+			}
+		})
 		c.join(joining{First: 1, Last: 5000, In: 2e9})
-		if c.runFor(time.Second); r.Index() == c.status().Index {
-			t.Error("it has replaced every record, and its snapshot holds them all")
-		}
+		c.await("the check", 5*time.Second, func() bool { return checked })
 		c.await("it catches up", 10*time.Second, func() bool { return r.Index() == c.status().Index })
 	})
 }

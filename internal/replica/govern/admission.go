@@ -23,6 +23,8 @@ const (
 	fewest = 256
 	// overloadTicks is how long an overload lasts after a queue last stood at the leader.
 	overloadTicks = 100
+	// congestedTicks outlasts an election, after which the next leader finds the same.
+	congestedTicks = 200
 	// longestBacklog bounds that estimate, since the speeds that it rests on fall towards zero during one long turn.
 	longestBacklog = time.Second
 	// NoLimit is more than any client has unanswered.
@@ -55,13 +57,18 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 		largest = max(largest, int(math.Round(float64(v.Largest)/v.handicap(usualWait))))
 		queued = max(queued, v.Queued)
 	}
+	if p.congested = max(last.congested-1, 0); slices.ContainsFunc(c.Voters, func(v Voter) bool { return v.Congested }) {
+		p.congested = congestedTicks
+	}
+	p.Patient = p.congested > 0
 	if p.overload = max(last.overload-1, 0); queued > p.Window/2 {
 		p.overload, waiting = overloadTicks, max(waiting, queued+p.Window)
 	}
 	wanted := max(windows*p.Window, fewest)
 	if p.overload == 0 {
-		p.Window += int(burst * max(1-c.usual((*Voter).busy), 0))
-		wanted = max(windows*p.Window, burst)
+		trusted := min(burst, cmp.Or(c.Fit, burst))
+		p.Window += int(float64(trusted) * max(1-c.usual((*Voter).busy), 0))
+		wanted = max(windows*p.Window, trusted, fewest)
 	} else {
 		p.TopSpeed = c.topSpeed(p, last, behind)
 	}
@@ -106,11 +113,12 @@ func (c *Cluster) setWindow(p *Plan) (behind []*Voter) {
 		p.Quorum = min(c.majority()+1, len(costs))
 		cost = costs[p.Quorum-1]
 	} else {
-		farthest += c.Saving // commands that wait for a slow disk are on their way, and in no queue
+		farthest += min(c.Saving, longestBacklog) // commands that wait for a slow disk are on their way, and in no queue
 	}
 	if p.Window = 1; cost > 0 {
 		p.Window += int(min((ahead+farthest).Seconds()/cost, math.MaxInt32))
 	}
+	p.Window = min(p.Window, cmp.Or(c.Fit, p.Window))
 	return behind
 }
 

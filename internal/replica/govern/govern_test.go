@@ -22,6 +22,7 @@ import (
 //	steps wait, steps keep-up        timers or a job would run faster, or not
 //	compiling begins, compiling ends
 //	saving 300ms                     a quorum may need so long to save a batch
+//	fit 300                          so many commands have room for their undo logs
 //	wait 50                          ticks pass
 //	a1 plans Limit=12 Pacers=a1,a2   after one more tick, a voter's plan must hold these
 func TestScenarios(t *testing.T) {
@@ -106,6 +107,8 @@ func (s *scenario) do(words []string) (faults []string) {
 		s.Compiling = words[1] == "begins"
 	case "saving":
 		s.Saving = must(time.ParseDuration(words[1]))
+	case "fit":
+		s.Fit = must(strconv.Atoi(words[1]))
 	case "sweep":
 		s.Records = uint64(must(strconv.Atoi(words[1])))
 	case "wait":

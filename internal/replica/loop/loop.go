@@ -36,6 +36,8 @@ const (
 	// Late is a hold-up that is worth telling of, and making up for.
 	Late      = 4 * consensus.TickInterval
 	mostSlack = 100 // ticks
+	// congestedSlack gives TCP time to send a lost packet again.
+	congestedSlack = 40
 	// longStall is a lease, and wakingTicks the time to read what has arrived during one.
 	longStall, wakingTicks = 20 * consensus.TickInterval, 5
 )
@@ -52,6 +54,8 @@ type Loop struct {
 	wakingUntil  int // tick: see JustWoke
 	gap, delay   time.Duration
 	stood        time.Duration // until the last tick
+
+	congested bool
 }
 
 // New returns a loop whose slack never wears off below leastSlack ticks.
@@ -92,10 +96,25 @@ func (l *Loop) Gap() time.Duration { return l.gap }
 
 // Slack is how many ticks longer to wait for other replicas. It grows while this one is
 // short of processor time, since they may share its machine or its fate, and then wears off.
-func (l *Loop) Slack() int { return l.slack }
+// It is also longer while the links are congested.
+func (l *Loop) Slack() int {
+	if l.congested {
+		return max(l.slack, congestedSlack)
+	}
+	return l.slack
+}
+
+// OwnSlackTime leaves out the congestion.
+func (l *Loop) OwnSlackTime() time.Duration { return time.Duration(l.slack) * consensus.TickInterval }
+
+// SetCongested says whether the cluster is given more bytes than it can carry.
+func (l *Loop) SetCongested(congested bool) { l.congested = congested }
+
+// Congested returns that.
+func (l *Loop) Congested() bool { return l.congested }
 
 // SlackTime is Slack as a duration.
-func (l *Loop) SlackTime() time.Duration { return time.Duration(l.slack) * consensus.TickInterval }
+func (l *Loop) SlackTime() time.Duration { return time.Duration(l.Slack()) * consensus.TickInterval }
 
 // Delay is how long this process has lately had to wait for a processor. It wears off within a second or so.
 func (l *Loop) Delay() time.Duration { return l.delay }

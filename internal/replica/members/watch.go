@@ -41,7 +41,7 @@ const (
 	betweenReports = ReportTicks * consensus.TickInterval
 )
 
-// Watch notices within milliseconds that another voter has fallen silent. It works only while the log is busy.
+// Watch notices within milliseconds that another voter has fallen silent. It works only while the log is busy, and the links are not congested.
 //
 // A voter then promises, in its reports, to keep sending packets to its neighbours, and to everyone if it leads. Most are
 // packets that would go anyway, and the rest are empty ones, called beacons. The other voters are judged by their reports.
@@ -101,7 +101,7 @@ func (w *Watch) Promise(own *Report, servedFor int) {
 	if own.Peak >= max(loop.Late, 2*slices.Max(w.lateness[:burstTicks])) { // and not for a stall of its own
 		w.labouringUntil = now + labourFor
 	}
-	if w.lastBatch = own.Last; now >= w.busyUntil || !own.Serving || !r.VotesHere() {
+	if w.lastBatch = own.Last; now >= w.busyUntil || r.loop.Congested() || !own.Serving || !r.VotesHere() {
 		w.beacon, w.neighbours, w.silent, w.long = 0, consensus.Set{}, consensus.Set{}, consensus.Set{}
 		return
 	}

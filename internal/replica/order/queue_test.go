@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/replica/loop"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -103,5 +104,24 @@ func TestAfterAnElectionTheOldestCommandsGoFirst(t *testing.T) {
 	admit(2) // before it is known that the new leader lacks the first
 	if in.Forward(0, 0, 3); !slices.Equal(route.sent, []uint64{1, 2}) {
 		t.Errorf("the new leader got the parcels %v", route.sent)
+	}
+}
+
+// unsettled is a leader's execution of batches that it inherited.
+type unsettled govern.Load
+
+func (u unsettled) Between(_, _ uint64) (govern.Load, uint64) { return govern.Load(u), 0 }
+
+func TestInheritedBatchesCountAgainstEachBoundAndOperatorsPassThemAll(t *testing.T) {
+	for _, inherited := range []unsettled{{}, {Commands: 10}, {Bulk: queueFloor}, {Replaced: 1000}} {
+		raft, clock := loneLeader(t), new(Clock)
+		clock.agreed.Store(1)
+		q := NewQueue(raft, clock)
+		q.AddOwn(1, command.Encode(command.Call{Method: "m", Args: make([]byte, 500)}))
+		q.AddOwn(2, command.Encode(command.Pause{}))
+		q.Order(time.Second, Pace{Window: 10, Own: inherited, Width: govern.Width{Room: 1000}}, Released{})
+		if full := (inherited != unsettled{}); full != (q.Waiting() == 1) || q.Waiting() > 1 || full && q.parcels[0].urgent {
+			t.Errorf("after inheriting %+v, it leaves %d commands waiting", inherited, q.Waiting())
+		}
 	}
 }

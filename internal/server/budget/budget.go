@@ -25,10 +25,13 @@ type Budget struct {
 
 	mu       sync.Mutex
 	accounts map[*Account]struct{}
+	replies  map[string]*replies // by member
 }
 
 // New returns a budget of so many bytes.
-func New(limit int64) *Budget { return &Budget{limit: limit, accounts: map[*Account]struct{}{}} }
+func New(limit int64) *Budget {
+	return &Budget{limit: limit, accounts: map[*Account]struct{}{}, replies: map[string]*replies{}}
+}
 
 // Limit returns its size.
 func (b *Budget) Limit() int64 { return b.limit }
@@ -47,6 +50,7 @@ type Account struct {
 	held   atomic.Int64
 
 	requests atomic.Int64 // the part of it that was read, and is not yet used
+	debt     debt
 }
 
 // Open starts an account. evict closes its connection, at most once, and must not wait.
@@ -54,7 +58,10 @@ func (b *Budget) Open(member string, evict func(held int64)) *Account {
 	a := &Account{budget: b, member: member, evict: evict}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.accounts[a] = struct{}{}
+	if b.replies[member] == nil {
+		b.replies[member] = new(replies)
+	}
+	b.accounts[a], a.debt.name = struct{}{}, b.replies[member]
 	return a
 }
 
@@ -94,6 +101,7 @@ func (b *Budget) remove(a *Account) (held int64) {
 	delete(b.accounts, a)
 	held = a.held.Swap(closed)
 	b.held.Add(-held)
+	a.debt.reduce(0, 0)
 	return held
 }
 

@@ -71,6 +71,7 @@ func (c *grpcConn) Read(b []byte) (int, error) {
 		}
 		c.latest = max(c.latest, frame.StreamID)
 	})
+	c.account.debt.written(0, len(c.calls))
 	c.account.holdRequests(data)
 	c.crumbs = min(c.crumbs, int(c.account.requests.Load()))
 	c.account.Hold(c.overhead() - before)
@@ -92,6 +93,7 @@ func (c *grpcConn) Write(b []byte) (int, error) {
 			delete(c.calls, frame.StreamID)
 		}
 	})
+	c.account.debt.written(data, len(c.calls))
 	c.account.Hold(c.overhead() - before - data)
 	return n, err
 }

@@ -11,6 +11,7 @@
 //  3. Once half of a client's places are taken, or all of the bytes, only a line with less than its equal
 //     part may take more, up to a second bound. Otherwise those who send most would get everything that falls free.
 //  4. While a caller's streams that have ended still hold MostPlaces, its other streams get none. Otherwise each hang-up would gain it a client's places.
+//  5. While the cluster cannot carry all the bytes that come, a caller's clients with large calls share the bulk that the replica allows it.
 //
 // Nothing here waits or locks, but for opening a line, or one that has ended. So lines that ask at the same moment may each take the last of something.
 package fair
@@ -61,6 +62,10 @@ type caller struct {
 
 // Line is the way in for one stream or connection. Only a stream's needs closing.
 type Line struct {
+	// Least is the bytes that any call takes: its part of the replica's budget, scaled to Room. A full queue then closes no connection.
+	// Set it before the line is used.
+	Least int
+
 	queue  *Queue
 	own    share
 	client *share
@@ -118,8 +123,21 @@ func (s *share) among(busy *atomic.Int64) int64 {
 	return max(busy.Load(), 1)
 }
 
-// Limit returns how many places the line's client may hold, by rule 1.
+// Limit returns how many places the line's client may hold, by rules 1 and 5.
 func (l *Line) Limit() int {
+	limit, bulk := l.equalLimit(), l.queue.advice.BulkLimit()
+	if bulk == 0 {
+		return limit
+	}
+	each := int(l.client.bytes.Load() / max(l.client.places.Load(), 1))
+	if each <= max(l.Least, govern.UsualBytes) {
+		return limit
+	}
+	return min(limit, 1+bulk/int(l.client.among(&l.caller.busy))/govern.Bulk(each, 1))
+}
+
+// equalLimit is rule 1.
+func (l *Line) equalLimit() int {
 	q := l.queue
 	each := int64(q.advice.Limit())
 	others := q.clients.Load() - l.caller.busy.Load()
@@ -172,7 +190,7 @@ func (l *Line) Take(places, bytes int) {
 
 	// A client with a larger limit is reported as holding the same fraction of the governor's.
 	advice, held := l.queue.advice, int(l.client.places.Load())-min(places, 0)
-	advice.Saw(held * advice.Limit() / max(l.Limit(), 1))
+	advice.Saw(held * advice.Limit() / max(l.equalLimit(), 1))
 }
 
 // add returns 1 if the node has begun to hold something, and -1 if it has ceased to.

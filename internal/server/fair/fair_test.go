@@ -191,3 +191,17 @@ func TestHangingUpGainsACallerNoPlaces(t *testing.T) {
 		t.Error("it gets no place once those calls have run")
 	}
 }
+
+func TestOnlyLargeCallsFeelAShortageOfBytes(t *testing.T) {
+	q := limitedTo(1000)
+	large, small := streams(q, "bulk", 2), streams(q, "shop", 1)[0]
+	large[0].Take(50, 50*10_128)
+	large[1].Take(1, 10_128)
+	small.Take(50, 50*100)
+	if large[0].Limit() < 1000 {
+		t.Errorf("with no shortage, the limit is %d", large[0].Limit())
+	}
+	if q.advice.SetSizes(100_000, 0); large[0].Limit() != 6 || large[1].Limit() != 6 || large[0].Places() > 0 || small.Limit() < 1000 {
+		t.Errorf("the limits are %d, %d and %d", large[0].Limit(), large[1].Limit(), small.Limit())
+	}
+}
