@@ -16,6 +16,14 @@ func (c *clock) set(cluster int64, local time.Time) {
 	c.atStart.Store(cluster - int64(local.Sub(c.start)))
 }
 
+// hear takes a time that the cluster told at some moment between two local ones, of which the first may be unknown.
+// It keeps an idea of the time that fits, since the message may have lain unread for long.
+func (c *clock) hear(cluster int64, asked, heard time.Time) {
+	if !c.known() || c.at(heard) < cluster || !asked.IsZero() && c.at(asked) > cluster {
+		c.set(cluster, heard)
+	}
+}
+
 func (c *clock) known() bool { return c.atStart.Load() != 0 }
 
 func (c *clock) now() int64 { return c.atStart.Load() + int64(time.Since(c.start)) }

@@ -80,3 +80,34 @@ func TestACutOffReplicaRefusesAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientBehindABalancerLeavesACutOffReplica(t *testing.T) {
+	node := servertest.Start(t, false, "a").Replicas[0].Node
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the last timers
+		first := &severable{Backend: node}
+		var ports []*bufconn.Listener
+		for _, backend := range []*severable{first, {Backend: node}} {
+			s, port := server.New(server.Config{Backend: backend, Log: slog.New(slog.DiscardHandler)}), bufconn.Listen(1<<16)
+			ports = append(ports, port)
+			go s.Serve(port)
+			defer s.Stop()
+		}
+		config := client.Addresses("localhost:1")
+		config.Timeout = 5 * time.Second
+		config.Dial = func(ctx context.Context, _ client.Replica) (net.Conn, error) {
+			if first.cut.Load() {
+				return ports[1].DialContext(ctx)
+			}
+			return ports[0].DialContext(ctx)
+		}
+		c, err := client.New(config)
+		must(t, err)
+		defer c.Close()
+		for range 2 {
+			_, err = c.Do(t.Context(), client.Command{Method: "add", Args: json.RawMessage(`{"account": "bob", "amount": 1}`)})
+			must(t, err)
+			first.cut.Store(true)
+		}
+	})
+}

@@ -133,12 +133,13 @@ func (c *Client) explain(ctx context.Context, l *link, failure error) *Error {
 // ping orders a command that does nothing, learns the time from it, and
 // describes the version that was active.
 func (c *Client) ping(ctx context.Context, rpc api.RulebookClient) (version uint32, err error) {
+	asked := time.Now()
 	reply, err := rpc.Ping(ctx, &api.PingRequest{})
 	if err != nil {
 		return 0, err
 	}
 	c.mu.Lock()
-	c.clock.set(reply.Time, time.Now())
+	c.clock.hear(reply.Time, asked, time.Now())
 	c.mu.Unlock()
 	return reply.Version, c.fetch(ctx, rpc, reply.Version)
 }

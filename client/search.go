@@ -153,6 +153,9 @@ func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 			sleep(s.hopeful, time.Since(asked)/4)
 		}
 		c.mu.Lock()
+		if s.Err() == nil {
+			c.considerRedial(s, l, err)
+		}
 		switch {
 		case s.Err() != nil:
 		case err == nil:

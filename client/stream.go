@@ -44,6 +44,7 @@ func (c *Client) runFramed(l *link) error {
 		return err
 	}
 	defer raw.Close()
+	l.socket.Store(&raw)
 	defer context.AfterFunc(l.ctx, func() { raw.Close() })()
 	config.NextProtos = []string{framed.Protocol, "h2"}
 	conn := tls.Client(raw, config)

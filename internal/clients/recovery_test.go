@@ -24,6 +24,7 @@ func TestClientsRecover(t *testing.T) {
 		d := startDriver(t, c.name)
 		checkShortTimeouts(t, d, ledger)
 		checkDeadPool(t, d, ledger)
+		checkBalancer(t, d, ledger)
 		if c.name == "typescript" {
 			checkQueue(t, d, ledger)
 		}
@@ -67,20 +68,9 @@ func checkQueue(t *testing.T, d *driver, ledger *servertest.Manual) {
 func checkDeadPool(t *testing.T, d *driver, ledger *servertest.Manual) {
 	const workers = 16
 	replica := startScripted(t, ledger, strings.Repeat("hold ", workers)+"run")
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	defer listener.Close()
 	var era, triedDead atomic.Int64
-	go func() {
-		for {
-			caller, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go relayDuring(&era, caller, replica.address, func() { triedDead.Add(1) })
-		}
-	}()
-	d.join([]member{{"n", "near", listener.Addr().String()}}, nil, "near")
+	address := listen(t, func(caller net.Conn) { relayDuring(&era, caller, replica.address, func() { triedDead.Add(1) }) })
+	d.join([]member{{"n", "near", address}}, nil, "near")
 	go func() {
 		for ; replica.count() < workers && t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 		}
@@ -92,6 +82,35 @@ func checkDeadPool(t *testing.T, d *driver, ledger *servertest.Manual) {
 	if tried := triedDead.Load(); tried > 3 {
 		t.Errorf("%s tried %d dead connections", d.name, tried)
 	}
+}
+
+// checkBalancer has a replica go out of service, while new connections to the same address lead to one that serves.
+func checkBalancer(t *testing.T, d *driver, ledger *servertest.Manual) {
+	first, second := startScripted(t, ledger, "run"), startScripted(t, ledger, "run")
+	var chosen atomic.Pointer[scripted]
+	chosen.Store(first)
+	address := listen(t, func(caller net.Conn) { relayDuring(new(atomic.Int64), caller, chosen.Load().address, nil) })
+	d.join([]member{{"balancer", "", address}}, nil, "-")
+	d.expect("ok 0", "balance", "nobody")
+	first.follow("no_majority")
+	chosen.Store(second)
+	d.expect("ok 0", "balance", "nobody")
+}
+
+func listen(t *testing.T, serve func(net.Conn)) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go serve(caller)
+		}
+	}()
+	return listener.Addr().String()
 }
 
 // relayDuring passes a connection's bytes on until the era changes. It reports the first that come afterwards.

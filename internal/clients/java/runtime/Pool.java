@@ -11,8 +11,8 @@ import javax.net.ssl.SSLContext;
 
 /** The connections to all replicas. HttpClient cannot drop its idle ones, so it is replaced when they seem to be dead. */
 final class Pool {
-    /** One HttpClient, and when each replica last answered through it. */
-    record Generation(HttpClient http, Map<Replica, Long> heardAt) {}
+    /** One HttpClient, when each replica last answered through it, and when each first said that it was out of service. */
+    record Generation(HttpClient http, Map<Replica, Long> heardAt, Map<Replica, Long> refusingSince) {}
 
     private final SSLContext tls; // or null
     private volatile Generation current;
@@ -35,9 +35,15 @@ final class Pool {
     }
 
     /** Starts afresh if a replica may have idle connections, and none has brought an answer since a request began. */
-    synchronized void failed(Generation used, Replica replica, long began) {
+    void failed(Generation used, Replica replica, long began) {
         Long heardAt = used.heardAt().get(replica);
-        if (used == current && heardAt != null && heardAt - began < 0) {
+        if (heardAt != null && heardAt - began < 0) {
+            replace(used);
+        }
+    }
+
+    synchronized void replace(Generation used) {
+        if (used == current) {
             current = fresh();
         }
     }
@@ -47,6 +53,7 @@ final class Pool {
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .connectTimeout(Duration.ofNanos(Cluster.MOST_PATIENCE));
-        return new Generation((tls == null ? builder : builder.sslContext(tls)).build(), new ConcurrentHashMap<>());
+        HttpClient http = (tls == null ? builder : builder.sslContext(tls)).build();
+        return new Generation(http, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     }
 }

@@ -3,6 +3,7 @@ package rulebook;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,9 @@ import java.util.regex.Pattern;
 /** One replica, and how it has served. Times are those of System.nanoTime. */
 final class Replica {
     private static final Set<String> OUTCOMES = Set.of("ok", "declined", "failed");
+    /** An address with no site may be a balancer's. If it gives these refusals for so long, a new connection may fare better. */
+    private static final Set<String> OUT_OF_SERVICE = Set.of("no_majority", "joining", "halted", "relay_revoked");
+    private static final long RECONNECT_AFTER = Duration.ofSeconds(2).toNanos();
     private static final Pattern ADDRESS = Pattern.compile("(\\[[\\p{XDigit}:.]+]|[\\w.-]+):(\\d{1,5})");
 
     final String address;
@@ -44,12 +48,18 @@ final class Replica {
 
     /** Returns the answer to a request. Silence counts only if the try is fair. */
     Map<String, Object> ask(Request request, long deadline, boolean fair) throws Setback {
-        try (var exchange = new Exchange(new Route(), request, fair)) {
+        var route = new Route();
+        try (var exchange = new Exchange(route, request, fair)) {
             Map<String, Object> answer = exchange.json(deadline);
             if (request.body() != null && !OUTCOMES.contains(String.valueOf(answer.get("outcome")))) {
                 throw exchange.broken(new IllegalArgumentException("the outcome is none that this client knows"));
             }
             return answer;
+        } catch (Setback setback) {
+            if (site.isEmpty() && OUT_OF_SERVICE.contains(setback.code)) {
+                route.outOfService();
+            }
+            throw setback;
         }
     }
 
@@ -82,6 +92,14 @@ final class Replica {
 
         void answered() {
             connections.heardAt().put(Replica.this, System.nanoTime());
+        }
+
+        void outOfService() {
+            long now = System.nanoTime();
+            if (now - connections.refusingSince().computeIfAbsent(Replica.this, replica -> now) >= RECONNECT_AFTER) {
+                host.failed(choice);
+                pool.replace(connections);
+            }
         }
 
         void failed() {

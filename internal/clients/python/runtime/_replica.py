@@ -17,6 +17,8 @@ from ._socket import Socket
 
 _ADDRESS = re.compile(r"(?:\[([\d:.a-f]+)\]|([\w.-]+)):(\d{1,5})", re.ASCII | re.IGNORECASE)
 _IDLE_SECONDS = 60  # A replica closes a connection that has been idle for twice as long.
+# An address with no site may be a balancer's. If it gives these refusals for so long, a new connection may fare better.
+_OUT_OF_SERVICE, _RECONNECT_SECONDS = ("no_majority", "joining", "halted", "relay_revoked"), 2
 _BROKEN = (OSError, ValueError, KeyError, TypeError)  # the connection, or a response that is not a replica's
 
 
@@ -32,6 +34,7 @@ class Replica:
         self.silent_since = 0.0  # when a try began that was cut short, or 0 if it has served since
         self.probed_at = 0.0
         self.observer = observer
+        self._refusing_since = 0.0
         self._failed_at: dict[str, float] = {}  # by the IP addresses that its name has
         self._tls = tls
         self._idle: collections.deque[tuple[Connection, float, int]] = collections.deque()
@@ -54,6 +57,8 @@ class Replica:
                 self._failed_at[connection.peer] = time.monotonic()
                 self.disconnect()  # The others are likely to be broken too.
             raise self._setback(error, sent=in_time) from error
+        if refusal and refusal.code in _OUT_OF_SERVICE and not self.site:
+            self._note_outage(connection)
         if connection.reusable:
             self._idle.append((connection, time.monotonic(), os.getpid()))
         else:
@@ -80,6 +85,13 @@ class Replica:
         """Closes the idle connections."""
         while connection := self._reuse():
             connection.close()
+
+    def _note_outage(self, connection: Connection) -> None:
+        now = time.monotonic()
+        since = self._refusing_since = self._refusing_since or now
+        if now - since >= _RECONNECT_SECONDS:
+            self._refusing_since, self._failed_at[connection.peer], connection.reusable = 0, now, False
+            self.disconnect()
 
     def _reuse(self) -> Connection | None:
         while True:

@@ -10,6 +10,9 @@ import { type Raw, type Refusal, Setback } from "./outcomes.js";
 const ANY_REPLICA = "replica.rulebook.invalid";
 const WINDOW_BYTES = 4 << 20;
 const OUTCOMES: unknown[] = ["ok", "declined", "failed"];
+/** An address with no site may be a balancer's. If it gives these refusals for so long, a new connection may fare better. */
+const OUT_OF_SERVICE = ["no_majority", "joining", "halted", "relay_revoked"];
+const RECONNECT_MS = 2000;
 
 /** One session. It never keeps the process alive: the timer of each request does that. */
 class Connection {
@@ -17,6 +20,7 @@ class Connection {
   /** Settles when the handshake ends, with the reason if that failed. */
   readonly opened: Promise<Setback | undefined>;
   heardAt = 0;
+  refusingSince = 0;
   #users = 0;
   #retired = false;
   readonly #socket: net.Socket;
@@ -118,6 +122,10 @@ export class Replica {
       stream?.close(http2.constants.NGHTTP2_CANCEL);
       const setback = this.#setbackOf(error, stream !== undefined);
       if (connection.heardAt < began && (fair || setback.code !== "silent")) connection.retire();
+      if (!this.site && OUT_OF_SERVICE.includes(setback.code)) {
+        connection.refusingSince ||= performance.now();
+        if (performance.now() - connection.refusingSince >= RECONNECT_MS) connection.retire();
+      }
       throw setback;
     } finally {
       silence.end();
