@@ -25,19 +25,19 @@ const (
 func (p *Plan) LimitEffect(percent float64) {
 	for _, m := range p.Commands.Methods {
 		for _, f := range m.Totals {
-			calls, ran := "its "+words.Counted(m.Calls, "call"), f.without(f.Failed)
+			calls, ran := "its "+words.Counted(m.Calls, "call"), f.Whole().plus(f.Failed, -1)
 			if f.Failed != nil {
 				calls = "its calls that did not fail"
 			}
-			if !p.limitFlow(m.Name, calls, ran, percent) {
-				p.limitFlow(m.Name, "its calls that are ok under both versions", ran.without(f.Stopped), percent)
+			if !p.limitFlow(m.Name, f.Name, calls, ran, percent) {
+				p.limitFlow(m.Name, f.Name, "its calls that are ok under both versions", ran.plus(f.Stopped, -1), percent)
 			}
 		}
 	}
 	p.Outcome = p.outcome()
 }
 
-func (p *Plan) limitFlow(method, calls string, f *Flow, percent float64) (blocked bool) {
+func (p *Plan) limitFlow(method, total, calls string, f *FlowPart, percent float64) (blocked bool) {
 	if f.Differ < enoughDiffering && percent >= UsualMaxEffect {
 		return false
 	}
@@ -45,16 +45,16 @@ func (p *Plan) limitFlow(method, calls string, f *Flow, percent float64) (blocke
 	change, finite := f.percent()
 	switch {
 	case !finite:
-		p.block(EffectTooLarge, moves+"No --max-effect allows that", method, f.Name, words.Signed(f.New), calls, words.Signed(f.Old))
+		p.block(EffectTooLarge, moves+"No --max-effect allows that", method, total, words.Signed(f.New), calls, words.Signed(f.Old))
 	case change > percent:
 		p.block(EffectTooLarge, moves+"That is a change of %.1f%%, and --max-effect allows %v%%",
-			method, f.Name, words.Signed(f.New), calls, words.Signed(f.Old), change, percent)
+			method, total, words.Signed(f.New), calls, words.Signed(f.Old), change, percent)
 	}
 	return !finite || change > percent
 }
 
 // percent returns the flow's change, as a percentage of all that the calls moved. It is not finite if they moved nothing, and now would.
-func (f *Flow) percent() (_ float64, finite bool) {
+func (f *FlowPart) percent() (_ float64, finite bool) {
 	change, base := new(big.Int).Sub(f.New, f.Old), f.Old
 	if f.Gross != nil && f.Gross.CmpAbs(base) > 0 {
 		base = f.Gross

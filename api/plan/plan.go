@@ -247,8 +247,8 @@ type Flow struct {
 	// Gross adds up what each call moved at each key under the active rules, whichever way. Timers have none.
 	Gross *big.Int `json:"gross,omitempty"`
 	// These are the parts of a method's flow from the calls that the active rules fail, and from the others that are not ok under both versions.
-	Failed  *Flow `json:"failed,omitempty"`
-	Stopped *Flow `json:"stopped,omitempty"`
+	Failed  *FlowPart `json:"failed,omitempty"`
+	Stopped *FlowPart `json:"stopped,omitempty"`
 }
 
 // AddFlow adds to the list's flow of the same name. A total that never moves gets none.
@@ -261,36 +261,38 @@ func AddFlow(list []Flow, more Flow) []Flow {
 		i = len(list)
 		list = append(list, Flow{Name: more.Name, Old: new(big.Int), New: new(big.Int)})
 	}
-	list[i] = *list[i].plus(&more)
+	f := &list[i]
+	sum := f.Whole().plus(more.Whole(), 1)
+	*f = Flow{f.Name, sum.Old, sum.New, sum.Differ, sum.Gross, f.Failed.plus(more.Failed, 1), f.Stopped.plus(more.Stopped, 1)}
 	return list
 }
 
-// plus returns the sum of two flows, either of which may be nil.
-func (f *Flow) plus(g *Flow) *Flow {
-	if f == nil || g == nil {
-		return cmp.Or(f, g)
+// A FlowPart has a flow's figures, for some of its calls.
+type FlowPart struct {
+	Old    *big.Int `json:"old"`
+	New    *big.Int `json:"new"`
+	Differ int      `json:"differ"`
+	Gross  *big.Int `json:"gross,omitempty"`
+}
+
+// Whole returns the part that has all the calls.
+func (f *Flow) Whole() *FlowPart { return &FlowPart{f.Old, f.New, f.Differ, f.Gross} }
+
+// plus adds another part so many times. Nil stands for no calls.
+func (p *FlowPart) plus(other *FlowPart, times int) *FlowPart {
+	if other == nil {
+		return p
 	}
-	sum := f.combine(g, (*big.Int).Add)
-	sum.Differ, sum.Failed, sum.Stopped = f.Differ+g.Differ, f.Failed.plus(g.Failed), f.Stopped.plus(g.Stopped)
+	add := func(x, y *big.Int) *big.Int {
+		sum := new(big.Int).Mul(cmp.Or(y, new(big.Int)), big.NewInt(int64(times)))
+		return sum.Add(sum, cmp.Or(x, new(big.Int)))
+	}
+	p = cmp.Or(p, new(FlowPart))
+	sum := &FlowPart{Old: add(p.Old, other.Old), New: add(p.New, other.New), Differ: p.Differ + times*other.Differ}
+	if p.Gross != nil || other.Gross != nil {
+		sum.Gross = add(p.Gross, other.Gross)
+	}
 	return sum
-}
-
-// without returns a flow less one of its parts, which may be nil.
-func (f *Flow) without(part *Flow) *Flow {
-	if part == nil {
-		return f
-	}
-	rest := f.combine(part, (*big.Int).Sub)
-	rest.Differ = f.Differ - part.Differ
-	return rest
-}
-
-func (f *Flow) combine(g *Flow, op func(z, x, y *big.Int) *big.Int) *Flow {
-	both := &Flow{Name: f.Name, Old: op(new(big.Int), f.Old, g.Old), New: op(new(big.Int), f.New, g.New)}
-	if zero := new(big.Int); f.Gross != nil || g.Gross != nil {
-		both.Gross = op(new(big.Int), cmp.Or(f.Gross, zero), cmp.Or(g.Gross, zero))
-	}
-	return both
 }
 
 // Cost is that of an average command.

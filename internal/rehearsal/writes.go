@@ -129,11 +129,11 @@ func (s *lockstep) step(call *past.Call, m *plan.Method) error {
 	for i, name := range s.totals {
 		flow := flowOf(name, &moved[0][i], &moved[1][i])
 		flow.Gross = &gross[0][i]
-		switch part := flow; {
+		switch {
 		case ended[0] == machine.Failed || ended[0] == machine.Refused:
-			flow.Failed = &part
+			flow.Failed = flow.Whole()
 		case ended != [2]machine.Outcome{machine.OK, machine.OK}:
-			flow.Stopped = &part
+			flow.Stopped = flow.Whole()
 		}
 		m.Totals = plan.AddFlow(m.Totals, flow)
 	}
