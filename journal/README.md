@@ -29,6 +29,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Rehearsing an upgrade](rehearsal.md): real commands on the state that they met, and what blocks.
 - [Limiting a price change](limiting-a-price-change.md): each method alone, why 75%, and what a handful of calls may do.
 - [Replay under other rules](replay-under-other-rules.md): what a refund means, how it is paid once, and running the other course on all cores.
+- [What a key is owed](what-a-key-is-owed.md): one rule for doubt, in place of a list.
 - [What a rehearsal compares](what-a-rehearsal-compares.md): writes, outcomes and totals, and when it blocks.
 - [Keeping old rows by default](keeping-old-rows-by-default.md): when a rewrite keeps them, and when the operator must name what may go.
 - [A shadow for probation](a-shadow-for-probation.md): how level 5 tells an old flaw from a row that new rules spoilt.
@@ -48,6 +49,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [One loop, four lanes](the-loop.md): a replica without I/O, its elections and its clock.
 - [Taking over from a silent leader](taking-over.md): within milliseconds, by consent, and never for mere load.
 - [Hiding stalls](hiding-stalls.md): clients that never came home, answers from a first copy, a limit that is learnt, and heirs that lost.
+- [Keeping the first voters from forming a second ledger](evidence-of-later-voters.md): a note outside the disk, and what no replica could know.
 - [Full cores, and hosts that stall](full-cores.md): telling them apart, so that only the second cause takeovers.
 - [Executing before commit](undo-log.md): an undo log, and not layers of changes.
 - [A replica in parts](replica-parts.md): packages that own their state, and a proof that nothing changed.
@@ -126,6 +128,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [HTTP at full rate](http.md): JSON over HTTP/2, why we left net/http for calls, cheap refusals, and the callers of a replica that lags.
 - [Loading a file exactly once](batches.md): one sequence number in place of millions of receipts.
 - [Clients for Python, TypeScript and Java](generated-clients.md): keys that carry their time, unknown across tries, and what each call costs.
+- [What a client may conclude](what-a-client-may-conclude.md): one table of replies and endings for all four clients.
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [Format levels](format-levels.md): one number in the state, why packets carry it too, and what the fixtures hold.
 - [Old levels are read, and not served](old-levels-are-read-and-not-served.md): a cluster raises itself, and the code for old programs goes.
@@ -145,15 +148,18 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
 - [The 5G gateway](the-5g-gateway.md): naming a session with no state, an SMF that never numbers its requests, and where the gateways' waits come from.
+- [What 5G's containers mean](what-5g-containers-mean.md): online, offline and deferred counts, and a network that knows what it used.
 - [What Diameter costs](what-diameter-costs.md): traces as bytes, and two wastes in the gateway.
 - [Gateways compare their terms](gateways-compare-terms.md): how settings that decide a price are kept alike.
 - [Diameter in its wire form](diameter-wire-form.md): messages are read and written in place.
 - [Importing balances](import.md): the first snapshot in place of a command, a check that sees every row, and what is never guessed.
+- [An import settles its doubts about numbers once the whole file is in](imports-settle-doubts-at-the-end.md): one list of checks for sheets and imports.
 - [The gateway's units and dates](gateway-units-and-dates.md): units from its configuration, and no request without a date.
 - [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.
 - [Believing a store](believing-a-store.md): checking each reply of S3, and finding the log's end without a listing.
 - [Signed archives](signed-archives.md): a key that outlasts rotations, and why removing the signatures gains nothing.
 - [The mirror](mirror.md): why PostgreSQL, what one transaction holds, and how the sums outlast upgrades and restores.
+- [The mirror's rows come in the order of both the log and time](mirror-in-the-order-of-time.md): late steps, gaps, and the search that compares every past instant.
 - [The feed](feed.md): a window outside the heap that readers poll, and a cursor that lives in Kafka.
 - [When Kafka loses writes](kafka-losses.md): noticing it, and sending them again.
 - [Who exports a topic](who-exports-a-topic.md): why the first name owns it, so that no reader can leave a false note.

@@ -46,3 +46,4 @@ At a release, move `lastRelease` in that test to the release's commit, and empty
 | `TestTheRaiseWaitsForAnArchiversFirstSignedSnapshot` | That raise can no longer wait: `TestAnUnsignedArchiveGoesOnAfterItsClusterHasRaisedItself` |
 | `TestTheGuardsCountAProbationsShadow`, `TestTheLastVotersOfEachLevelAreWarnedOf` | They tested what only a cluster that serves at level 5 needs |
 | `TestCallersGetHalfTheRoomOfAShortVoterThatHasDied` | [That stage is gone](bugs/a-dead-voters-disk-refuses-records-for-minutes.md): `TestAShortVoterThatHasDiedHoldsTheCeilingForHalfAMinute` |
+| `TestARestoreBy140BeforeAnotherLeavesNoLostRows`, `two-restores.txtar`, `restore-by-1.4.0.txtar` | They ran the mirror beside a cluster of release 1.4.0. `kept-through.txtar` and `TestLandmarksAreTrustedOnlyWhereNoneCanBeMissing` cover the same refusal |

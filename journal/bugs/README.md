@@ -21,6 +21,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One caller's flood of requests starved a replica, until it refused others with `no_majority`](a-flood-starves-a-replica.md)
 - [A new archive that began late left lost rows in the mirror's history](a-late-archive-leaves-lost-rows-in-the-mirror.md)
 - [A late overshoot takes the next grant's terms](a-late-overshoot-takes-the-next-grants-terms.md)
+- [A refund was paid to two keys if the total came only with the fix](a-late-total-lets-a-refund-be-paid-to-two-keys.md)
 - [A loan bills a bundle in money](a-loan-bills-a-bundle-in-money.md)
 - [A loan piled up reservations until the session got 4010](a-loan-piles-up-reservations-until-4010.md)
 - [A malformed query was partly ignored](a-malformed-query-is-partly-ignored.md)
@@ -34,11 +35,16 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One overcharge was refunded to two keys](a-refund-is-paid-to-two-keys.md)
 - [A file of refunds paid for charges that a restore had undone](a-refund-outlives-its-charges.md)
 - [A repeated probe hung a test of the transport](a-repeated-probe-hangs-a-test.md)
+- [A replay filled an empty sheet with the wrong rows](a-replay-fills-an-empty-sheet-with-the-wrong-rows.md)
+- [A replay forgot a customer who had closed the account](a-replay-forgets-a-closed-account.md)
+- [A replay overlooked keys whose wrong timers were still to run](a-replay-overlooks-wrong-timers-that-are-still-to-run.md)
 - [A replica crashed as it started, on the tests' cache of machine code](a-replica-crashes-on-cached-code.md)
 - [A restore accepted a forged archive](a-restore-accepts-a-forged-archive.md)
 - [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
+- [A second incident's refund was declined for ever](a-second-incidents-refund-is-declined-for-ever.md)
 - [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
 - [A sheet took `4,477` for a prefix](a-sheet-takes-a-key-in-a-number-format.md)
+- [A renewal that had failed was booked as bought, if its timer emitted nothing](a-silent-timer-is-booked-as-bought.md)
 - [A single service takes another single service's terms](a-single-service-takes-another-singles-terms.md)
 - [A store that faltered ended its readers](a-store-that-falters-ends-its-readers.md)
 - [A time before an import gave the imported balances](a-time-before-an-import-gives-its-balances.md)
@@ -109,6 +115,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A blank replica's level passed for the cluster's](blank-replica-speaks-for-the-cluster.md)
 - [A write that did not read skipped a sound record's conversion, and lost its money](blind-write-after-a-dropped-repair-loses-split-money.md)
 - [A log collector that stalled stopped every voter, and one that exited killed them](blocked-log-collector-stops-the-cluster.md)
+- [`bootstrap` began an empty ledger beside a cluster that had grown](bootstrap-began-a-ledger-beside-a-grown-cluster.md)
 - [`bootstrap` failed on a healthy cluster once another operator had moved most of the voters](bootstrap-fails-after-moves.md)
 - [The commands took a withheld status for a true one](brief-status-reads-as-level-0.md)
 - [A pass with a broken invariant would have panicked every replica](broken-pass-would-panic-every-replica.md)
@@ -342,6 +349,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A learner could make every `resolve` lapse](learner-holds-up-every-resolve.md)
 - [A learner's key could write any batch to the log](learner-proposes-any-batch.md)
 - [A learner that had begun an override in vain waited for ever for a removed voter](learner-waits-for-a-removed-voter.md)
+- [A learner's key could call in any name](learners-key-called-in-any-name.md)
 - [One message with the last term crashed the voters at every start](learners-last-term-crashes-voters-for-good.md)
 - [A learner's key could halt every voter with one byte](learners-level-byte-halts-every-voter.md)
 - [A learner's key could give a voter its term or its snapshot](learners-word-on-terms-and-snapshots.md)
@@ -401,6 +409,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The replicas ignored a name's ninth archive in silence](ninth-archive-is-ignored.md)
 - [Nobody was paged for a dead archive beside a live one, or for one with no snapshot](no-page-for-a-hidden-or-useless-archive.md)
 - [Two archives that were not being written paged nobody](no-page-for-an-archive-that-is-not-written.md)
+- [No refund could be written after a restore into the wrong version](no-refund-after-a-restore-into-the-wrong-version.md)
 - [A version that made a method read-only was not rolled back](no-rollback-after-a-method-turns-read-only.md)
 - [`job NAME null` ran the job on every row, with zero arguments](null-arguments-run-a-job-with-zeros.md)
 - [Addresses of observers could make every greeting too large](observer-addresses-break-every-handshake.md)
@@ -411,6 +420,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [In a new cluster, any observer's key could call any method in any name](observers-key-makes-money-by-default.md)
 - [One observer with too small a disk kept every new observer beneath it from serving](observers-wait-beneath-a-barren-parent.md)
 - [A cluster that began below level 3 let an observer's key call anything, for as long as nobody set a list](old-cluster-lets-observers-call-anything.md)
+- [Old disks from before a cluster grew served by themselves, and lost an answered write](old-disks-from-before-growth-lost-a-write.md)
 - [A change of voters does not reach a caller's folder, nor the wait of release 1.0.0](old-files-miss-new-voters.md)
 - [One caller rolled back a sound version, with calls that every version fails](old-flaw-in-a-row-rolls-back-a-sound-version.md)
 - [One caller rolled back a sound version, with an old flaw on a row that only the new rules make](old-flaw-on-a-new-row-rolls-back-a-sound-version.md)
@@ -579,6 +589,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A thief could have `revoke` sign a change of voters](revoke-signs-a-thiefs-order.md)
 - [A replica that reached nobody answered revoked archivers and observers](revoked-archivers-and-observers-are-answered.md)
 - [A revoked caller made a replica take 2.8 GB, with gRPC requests that it may not make](revoked-caller-escapes-the-budget-by-grpc.md)
+- [A revoked caller got in after a `vouch`, when a returning voter took the lead](revoked-caller-got-in-under-a-returning-leader.md)
 - [A revoked caller's receipts left the others an eighth of the quota for 25 hours](revoked-callers-receipts-shut-out-the-rest.md)
 - [A replica that reaches no voter still obeys a revoked name](revoked-name-at-a-replica-that-reaches-nobody.md)
 - [A majority did not serve once the operator who had promoted two of it was revoked](revoked-signer-stops-a-majority.md)
@@ -665,6 +676,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A statement showed an event under its SIM's last holder](statement-bills-a-sims-last-holder.md)
 - [A statement's running balance began at zero](statement-lacks-its-opening.md)
 - [The statement left out renewals, jobs and charges by IMSI](statement-leaves-out-renewals-and-imsi-charges.md)
+- [A status advised an override, or named removed voters, where a safe way existed](status-advised-an-override-beside-a-safe-way.md)
 - [The status advised `resolve` for a moment before it could be used](status-advises-resolve-too-soon.md)
 - [`status` called the only voter between two sites spare](status-calls-the-only-bridge-spare.md)
 - [`status` was content while the disks of a majority hung](status-is-content-while-a-majority-of-disks-hang.md)
@@ -761,6 +773,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A change of voters could fail because its own first copy came first](voters-change-overtakes-itself.md)
 - [One flipped bit in `data/voters.json` spread to every replica](voters-file-bit-flip-spreads.md)
 - [`vouch` and `salvage` missed an observer that held answered writes](vouch-and-salvage-miss-the-observers.md)
+- [`vouch` ignored an archive that held more than the disks, and observers that it had not asked](vouch-ignored-an-archive-that-held-more.md)
 - [`vouch` took a failed question for nothing to lose](vouch-ignores-a-failed-question.md)
 - [`vouch` lost an answered write without asking for `--accept-loss`](vouch-loses-without-consent.md)
 - [`vouch` needed no `--force` for disks that lacked a move in the operator's own file](vouch-overlooks-a-lost-change-of-voters.md)
@@ -771,6 +784,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [5000.0 was refused as not a whole number](whole-number-with-a-point-is-refused.md)
 - [A valid module of 3 KB halted every replica, and one of 41 KB took 1.6 GB to compile](wide-calls-halt-every-replica.md)
 - [After rival overrides, a wiped voter took the rival's term](wiped-voter-takes-a-rivals-term.md)
+- [`--without` refused a method that came with the fix](without-refuses-a-method-that-came-later.md)
 - [A gateway that had stood still gave out a grant whose reservation had expired](woken-gateway-grants-without-cover.md)
 - [A client made for newer rules ran a write four times, and said Refused](write-taken-for-a-read.md)
 - [Overwrites during a snapshot took a replica beyond its memory](writes-during-a-snapshot-outgrow-the-memory.md)
