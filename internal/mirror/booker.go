@@ -154,9 +154,10 @@ func (b *booker) anyTooOld(times []time.Time) bool {
 	return len(times) > 0 && slices.ContainsFunc(both[:], func(s series) bool { return earliest(times...).Before(s.horizon(b.at.time)) })
 }
 
+// A restore does not take movements_from back, since movements that were dropped cannot be taken out of the flows.
 const moveSQL = `UPDATE mirror SET format = $4, origin = $5, cluster = $6, history = $7, era = $8, index = $9, time = $10, hash = $11,
 	version = $12, recounted = $12, complete_before = $13, landmarks = $14, terms = $15, level = $16, raised = $17,
-	history_from = least(history_from, $10), movements_from = least(movements_from, $10)
+	history_from = least(history_from, $10), movements_from = coalesce(movements_from, $10)
 	WHERE origin IS NULL AND $1 = '' OR history = $1 AND index = $2 AND hash = $3`
 
 // move moves the position from where this booker left it, or fails.

@@ -7,5 +7,6 @@
 **Cause.** The warnings took a gap to begin at its last command. But steps are dated when they were due.
 
 **Fix.** `breaks.missing_from` begins at the old `complete_before`. After a restore it also reaches back to the last row that stays. Breaks that release 1.5.0 recorded keep their old range, since nothing better is known.
+A restore to before the movements that are kept also opened those times to questions, though the flows still had what it had undone. They now stay closed.
 
-**Test.** `gap-and-back.txtar`, and the search.
+**Test.** `gap-and-back.txtar`, `restore-before-kept.txtar`, and the search.
