@@ -74,19 +74,10 @@ func (x *exchange) chooseLife() (refusal *Answer) {
 
 // otherForms returns the calls that an earlier copy of the request may have been: at a gateway of the previous release,
 // with no date or an earlier one, or at a gateway with another setting for events.
-func (x *exchange) otherForms() (forms []*tariff.CreditRequest) {
-	if form := x.earlierForm(); form != nil {
-		forms = append(forms, form)
-	}
-	if x.request.Unsteady && !x.request.Redated {
-		form := *x.Args
-		form.Made, form.Kept = 0, 0
-		forms = append(forms, &form)
-	}
-	for earlier := uint32(0); x.request.Redated && earlier <= mostRedated; earlier++ {
-		form := *x.Args
-		form.Made, form.Kept = x.request.Made-earlier, uint32(receiptLife/time.Second)
-		forms = append(forms, &form)
+func (x *exchange) otherForms() []*tariff.CreditRequest {
+	forms := x.otherDates()
+	if earlier := x.earlierCall(); earlier != nil {
+		forms = append(append(forms, earlier.Args), earlier.otherDates()...)
 	}
 	if x.request.Kind != Event || x.Args.Kept == 0 {
 		return forms
@@ -101,17 +92,36 @@ func (x *exchange) otherForms() (forms []*tariff.CreditRequest) {
 	return forms
 }
 
-// earlierForm returns the call that the previous release made of the request, if that is another.
-func (x *exchange) earlierForm() *tariff.CreditRequest {
+// otherDates returns the call with each other date that a copy of its request may have had, or with none.
+func (c *Call) otherDates() (forms []*tariff.CreditRequest) {
+	if c.request.Unsteady && c.Args.Made > 0 {
+		form := *c.Args
+		form.Made, form.Kept = 0, 0
+		forms = append(forms, &form)
+	}
+	for earlier := uint32(0); c.request.Redated && earlier <= mostRedated; earlier++ {
+		form := *c.Args
+		form.Made, form.Kept = c.request.Made-earlier, uint32(receiptLife/time.Second)
+		forms = append(forms, &form)
+	}
+	return forms
+}
+
+// earlierCall returns the call that the previous release made of the request, if that is another.
+func (x *exchange) earlierCall() *Call {
 	if x.request.Earlier == nil || x.lightened {
 		return nil
 	}
 	call, refusal := x.config.Terms.CallOf(x.request.Earlier())
-	if refusal != nil || call.Args.Made == x.request.Made && reflect.DeepEqual(call.Args.Services, x.Args.Services) {
+	if refusal != nil {
+		return nil
+	}
+	datedAlike := call.Args.Made == x.request.Made && call.request.Unsteady == x.request.Unsteady
+	if datedAlike && reflect.DeepEqual(call.Args.Services, x.Args.Services) {
 		return nil
 	}
 	call.Args.Kept = cmp.Or(x.Args.Kept, uint32(receiptLife/time.Second))
-	return call.Args
+	return call
 }
 
 // placeholder is a call that the rules decline. It takes the id of an event that is to be refused,

@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/netip"
 	"testing"
 	"testing/synctest"
+
+	"example.com/rulebook/internal/proof/known"
 )
 
 // A hall is a listener whose connections are pipes.
@@ -66,6 +69,24 @@ func TestStrangersHoldFewConnectionsAndLittleMemory(t *testing.T) {
 		}
 		if synctest.Wait(); open.Err() == nil {
 			t.Error("a long greeting goes on")
+		}
+	})
+}
+
+func TestAHostWithManyAddressesCannotEndAPeersHandshake(t *testing.T) {
+	if known.Bug(t, "the peer's handshake was cut off") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		h := make(hall)
+		s := &server{tls: new(tls.Config), peers: []peer{{name: "smf.example.net"}}, log: slog.New(slog.DiscardHandler)}
+		go s.serve(t.Context(), h)
+		_, slow := h.dial("192.0.2.1")
+		for i := range 32 * mostStrangers {
+			h.dial(fmt.Sprintf("2001:db8::%x", i))
+		}
+		if synctest.Wait(); slow.Err() != nil {
+			t.Error("the peer's handshake was cut off")
 		}
 	})
 }

@@ -63,14 +63,42 @@ func TestSecondsOfIdleDataAreNoCall(t *testing.T) {
 	}
 }
 
+func TestADeferredReportDrawsOnItsOwnUPFsGrant(t *testing.T) {
+	s := newSite(t, "v1", plenty)
+	a, b := object{"uPFID": "a"}, object{"uPFID": "b"}
+	create := s.request(0, with(octets(0, 1e6), a), with(octets(0, 1e6), b))
+	update := s.post(nchf.Path, create, "201 SUCCESS 1000000 SUCCESS 1000000").session + "/update"
+	deferred := object{"totalVolume": 800_000, "triggers": []object{{"triggerCategory": "DEFERRED_REPORT"}}}
+	s.post(update, s.request(1, with(reportOf(1, deferred), b)), "200 SUCCESS")
+	if held := s.account().Reservations; len(held) != 2 || held[0].Bought != 1000 || held[1].Bought != 200 {
+		t.Errorf("%+v is held", held)
+	}
+	s.paid(800, 0)
+}
+
+func in(mcc string) object {
+	return object{"pDUSessionChargingInformation": object{
+		"userInformation": object{"servedGPSI": "msisdn-" + ada}, "pduSessionInformation": object{"servingCNPlmnId": object{"mcc": mcc}},
+	}}
+}
+
+func TestAMoveThatIsOvertakenStillChangesTheZone(t *testing.T) {
+	if known.Bug(t, "a megabyte at home cost 95000") {
+		return
+	}
+	s := newSite(t, "v1", plenty)
+	update := s.post(nchf.Path, with(s.request(0), in("310")), "201").session + "/update"
+	s.post(update, with(s.request(2), in("")), "200")
+	s.post(update, with(s.request(1), in("001")), "200")
+	s.post(update, with(s.request(3, octets(1e6, 0)), in("")), "200 SUCCESS")
+	if cost := s.account().Spent; cost != 9750 {
+		t.Errorf("a megabyte at home cost %d", cost)
+	}
+}
+
 func TestASessionStaysInTheZoneThatItLastNamed(t *testing.T) {
 	s := newSite(t, "v1", plenty)
 	const home, europe, world = 9750, 12500, 95000
-	in := func(mcc string) object {
-		return object{"pDUSessionChargingInformation": object{
-			"userInformation": object{"servedGPSI": "msisdn-" + ada}, "pduSessionInformation": object{"servingCNPlmnId": object{"mcc": mcc}},
-		}}
-	}
 	update := s.post(nchf.Path, with(s.request(0), in("310")), "201").session + "/update"
 	for i, step := range []struct {
 		mcc  string

@@ -4,6 +4,7 @@ import "slices"
 
 const (
 	offline = 3 << 32 // a part
+	interim = 5 << 32 // the first of such parts
 
 	clocked, sameZone, movedZone = 2, 4, 8
 
@@ -22,6 +23,14 @@ func hints(args *CreditControlArgs, hint uint64) bool {
 	last := args.Services[len(args.Services)-1]
 	upper := last.Part >> 32
 	return last.Used == 0 && last.Want == 0 && upper < 16 && upper%2 == 0 && upper&hint != 0
+}
+
+// ofService gives an interim entry the part of its service, by which step 4 finds what it draws on.
+func (e entry) ofService() entry {
+	if interim <= e.part && e.part < interim+1<<32 {
+		e.part = e.part - interim + 1<<32
+	}
+	return e
 }
 
 func isHashed(event *CreditControlArgs) bool {

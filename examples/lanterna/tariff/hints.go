@@ -6,6 +6,9 @@ package tariff
 // OfflinePart is the Part of an entry whose usage was counted without quota, perhaps beside another count of the same traffic.
 const OfflinePart = 3 << 32
 
+// InterimPart plus a service's identifier is the Part of a report that draws on that service's grant, and does not end it.
+const InterimPart = 5 << 32
+
 // A Hint is the upper half of the Part of a request's last entry, if that neither reports nor wants anything.
 type Hint uint32
 

@@ -12,7 +12,9 @@ type Goodwill struct {
 }
 
 // A Warning says how long the accounts with no top-up for so many days may go on lying unused.
-type Warning struct{ Days, Seconds uint32 }
+type Warning struct {
+	Days, Seconds uint32 `rulebook:"required"`
+}
 
 func (o *office) goodwill(e sdk.Entry, g Goodwill) {
 	record, a := o.accountIn(e)

@@ -12,6 +12,9 @@ import (
 // isList reports whether an entry names several services. They may overlap any others, so they are granted nothing.
 func (s *ServiceUse) isList() bool { return s.Part != 0 && s.Part>>32 != 1 }
 
+// namesOneService reports whether a part is that of a service's grant, or of an interim report on it.
+func namesOneService(part uint64) bool { return part>>32|4 == InterimPart>>32 }
+
 // cover is how much a grant has left, in the caller's units.
 func (r *Reservation) cover(size int64) int64 { return (r.Bundled+r.Bought)*size + r.Spare }
 
@@ -95,7 +98,7 @@ func (q *quotas) withPart(part uint64) set {
 	switch {
 	case part == 0:
 		return q.wholeGroup
-	case part>>32 == 1:
+	case namesOneService(part):
 		return q.part.find(uint32(part))
 	}
 	return 0 // A list is granted nothing.
@@ -108,7 +111,7 @@ func (q *quotas) meantBy(use *ServiceUse, ofGroup, withPart set) set {
 	if use.Group != 0 {
 		meant = ofGroup | q.noGroup
 	}
-	if use.Part>>32 == 1 {
+	if namesOneService(use.Part) {
 		meant &= withPart | ^q.single
 	}
 	return meant

@@ -64,7 +64,9 @@ func (a *account) draw(r *CreditRequest, demands []demand, grants []Grant, s *Se
 		grants[i].Recounted = service != d.service
 		inForce := q.inForce[service]
 		sources := own & inForce
-		ending |= sources
+		if d.Part < InterimPart {
+			ending |= sources
+		}
 		if sources == 0 {
 			sources = whole & inForce
 		}

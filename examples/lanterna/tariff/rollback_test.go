@@ -42,7 +42,7 @@ func replace(t *testing.T, book *sdktest.Book, v5, version string) {
 
 func v5Of130(t *testing.T) string { return filepath.Join(release130(t), "v5") }
 
-func giveTenDays(book *sdktest.Book) { book.Job("notice", `{"seconds": 864000}`) }
+func giveTenDays(book *sdktest.Book) { book.Job("notice", `{"days": 0, "seconds": 864000}`) }
 
 // That v5 cannot put off the timer, which comes due either while it is active or after v6 has returned.
 func TestATopUpDuringARollbackLastsAYear(t *testing.T) {

@@ -64,7 +64,7 @@ func (r *recorder) blur(number uint64) {
 				Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "", "europe", "world"), Made: r.second(), Kept: 300,
 			}
 			for range 1 + g.IntN(4) {
-				u := use([]uint32{0, 1, 1, 2}, 0, 1, 1<<33, 3<<32, 1<<32, 1<<32+1, 1<<32+2)
+				u := use([]uint32{0, 1, 1, 2}, 0, 1, 1<<33, 3<<32, 1<<32, 1<<32+1, 1<<32+2, 5<<32, 5<<32+1)
 				if i == 0 {
 					u = use([]uint32{0, 1, 1, 1, 2}, 0, 1<<32, 1<<32, 1<<32+1, 1<<32+1, 1<<32+2)
 					u.Used, u.Want = 0, 20*sizes[usual]

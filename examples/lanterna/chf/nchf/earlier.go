@@ -23,8 +23,16 @@ func (r *Request) asIn150() *charging.Request {
 	if old.Services = r.endWholeGroups(old.Services, math.MaxInt); r.traced {
 		old.Services = append(old.Services, r.hintsOf(tariff.Clocked))
 	}
-	if r.Made > 0 && r.stamp.Sub(time.Unix(int64(r.Made), 0)).Abs() > 2*time.Minute {
-		old.Made = uint32(r.stamp.Unix())
+	numbered, steady := r.Kind == charging.Update && r.sequence > 0, time.Unix(int64(r.Made), 0)
+	if numbered { // It went by the last container of each entry, and not by the latest.
+		steady = time.Time{}
+		for _, e := range r.entries {
+			steady = later(steady, e.Used.lastClosed)
+		}
+		old.Made = uint32(steady.Unix())
+	}
+	if r.Made > 0 && r.stamp.Sub(steady).Abs() > 2*time.Minute {
+		old.Made, old.Unsteady, old.Redated = uint32(r.stamp.Unix()), numbered, numbered && r.resent
 	}
 	return &old
 }

@@ -109,6 +109,7 @@ type Request struct {
 	askers   []int   // the entries that ask, and whose offline usage follows those in Services
 	session  reference
 	stamp    time.Time
+	resent   bool // it is marked as a copy
 	hints    tariff.Hint
 	traced   bool // the account must know its Mark too
 }
@@ -182,7 +183,7 @@ func (r *Request) read(b *body, text []byte, o *Options) *Problem {
 			"or start the gateway with --accept-unnamed"
 		return p
 	}
-	r.sequence, r.Number, r.stamp, r.Made = b.Number, b.Number, stamp, uint32(stamp.Unix())
+	r.sequence, r.Number, r.stamp, r.Made, r.resent = b.Number, b.Number, stamp, uint32(stamp.Unix()), b.Resent
 	if problem := cmp.Or(r.readParties(b), r.readEntries(b, o)); problem != nil {
 		return problem
 	}

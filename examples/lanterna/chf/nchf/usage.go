@@ -62,13 +62,14 @@ type (
 	entries    []entry
 	triggers   struct{ deferred, immediate bool }
 	containers struct {
-		online    charging.Units // the sum of those
-		services  []counted      // that they count
-		offline   []tally
-		any       bool
-		handsBack bool      // one of them is online, and not deferred
-		last      int64     // the localSequenceNumber of the last
-		closed    time.Time // the latest triggerTimestamp
+		online     charging.Units // the sum of those
+		services   []counted      // that they count
+		offline    []tally
+		any        bool
+		handsBack  bool      // one of them is online, and not deferred
+		last       int64     // the localSequenceNumber of the last
+		closed     time.Time // the latest triggerTimestamp
+		lastClosed string    // that of the last
 	}
 )
 
@@ -112,7 +113,7 @@ func (l *triggers) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 // UnmarshalJSONFrom is called by package json.
 func (l *containers) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	return eachOf(in, func(c *container) error {
-		l.any, l.last, l.closed = true, c.Number, later(l.closed, c.Closed)
+		l.any, l.last, l.closed, l.lastClosed = true, c.Number, later(l.closed, c.Closed), c.Closed
 		units := c.units()
 		if c.Method != "" && c.Method != "ONLINE_CHARGING" && c.Method != "QUOTA_MANAGEMENT_SUSPENDED" {
 			l.offline = append(l.offline, tally{c.Service, units})
@@ -168,6 +169,14 @@ func (e *entry) part() uint64 {
 	return 1<<32 + charging.SessionNumber(e.UPF)>>32
 }
 
+// interimPart names a report that draws on the entry's quota, and ends no grant.
+func (e *entry) interimPart() uint64 {
+	if e.UPF == "" {
+		return tariff.SumPart
+	}
+	return tariff.InterimPart + uint64(uint32(e.part()))
+}
+
 // onlineCounts are the services of one rating group that a request has online containers for.
 type onlineCounts struct {
 	services map[uint32]bool
@@ -218,7 +227,7 @@ func (r *Request) readEntries(b *body, options *Options) *Problem {
 			s.Requested = e.Requested.units()
 		}
 		if r.Kind == charging.Update && !s.Asks && e.Used.any && !e.Used.handsBack {
-			s.Part = tariff.SumPart // which draws on the group's grants, and ends none
+			s.Part = e.interimPart()
 		}
 	}
 	online := r.entries.online()
