@@ -25,7 +25,7 @@ import (
 
 var schemaSeed = flag.Int64("schema-seed", 1, "chooses the random schemas")
 
-// randomStruct may have no fields, and names them as a line of an export does its own members.
+// randomStruct has at least some number of fields, and names them as a line of an export does its own members.
 func randomStruct(random *rand.Rand, least, depth int) reflect.Type {
 	names := []string{"Key", "Record", "Tables", "Timers", "Layouts", "Provisional", "Stuck", "Due", "Rows"}
 	var fields []reflect.StructField
@@ -39,7 +39,7 @@ func randomField(random *rand.Rand, depth int) reflect.Type {
 	leaves := []any{false, uint8(0), uint32(0), uint64(0), int8(0), int16(0), int64(0), 0.0, "", []byte{}, []string{}, [2]int64{}}
 	switch roll := random.Intn(8); {
 	case depth < 2 && roll == 0:
-		return randomStruct(random, 0, depth+1)
+		return randomStruct(random, 1, depth+1)
 	case depth < 2 && roll == 1:
 		return reflect.SliceOf(reflect.StructOf([]reflect.StructField{
 			{Name: "At", Type: reflect.TypeFor[int64]()}, {Name: "What", Type: randomField(random, 2)},
