@@ -163,13 +163,14 @@ func TestEntriesThatTheRulesRejectAreNotHeldAsText(t *testing.T) {
 		m := must(machine.New(machine.Genesis{Voters: 1, Level: release.Highest, Module: rules.module}, machine.Options{Loader: rules}))
 		defer m.Close()
 		enough := errors.New("enough")
-		_, err := Read(t.Context(), m, strings.NewReader(file.String()), Options{Loader: rules, Progress: func(uint64) {}, Reject: func(Reject) error {
+		measure := func(Reject) error {
 			var stats runtime.MemStats
 			runtime.GC()
 			runtime.ReadMemStats(&stats)
 			held = int64(stats.HeapAlloc)
 			return enough
-		}})
+		}
+		_, err := Read(t.Context(), m, strings.NewReader(file.String()), Options{Loader: rules, Progress: func(uint64) {}, Reject: measure})
 		if err != enough {
 			t.Fatal(err)
 		}

@@ -100,7 +100,7 @@ func (c *Checker) checkJoined(r Row) error {
 		return nil
 	}
 	if c.wouldDoAsRow(first) && slices.ContainsFunc(strings.Split(rest, "\n"), c.wouldDoAsRow) {
-		return errors.New(`its quotation marks join several rows in one cell; close the one on this line, or write the cell like ="..." if it is one`)
+		return errors.New(`its quotation marks join several rows in one cell; close the first, or write it like ="..." if it is one cell`)
 	}
 	return nil
 }
