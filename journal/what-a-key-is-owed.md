@@ -12,7 +12,7 @@ The gap at the end is the overcharge only if none of it has left the key. But a 
 
 | Design | Verdict |
 |---|---|
-| Compare replies | Nearly every reply has the balance in it. It is used only where the wrong rules delete a key |
+| Compare replies | Nearly every reply has the balance in it. It is used only where the wrong rules delete or empty a key |
 | Doubt a key that is deleted or emptied | It misses a withdrawal of half, or of all above some floor |
 | Doubt any fall after the wrong version | It misses an account that is closed during that version |
 | When a gap falls, run the call again under the other rules on the real entries | Chosen. That gives the effect of the prices, and the rest has left the key |
@@ -25,6 +25,8 @@ That test of fields is a heuristic. Rules that keep no note of what went unpaid 
 
 Doubt spreads by the same means: the call runs again with the real entries of the keys in doubt, and any key whose bytes then differ is in doubt too. That needs no totals, so it follows a voucher.
 Where the rules have no total yet, each numeric field stands in for one. Doubting every key that such rules touched twice would have made the usual advice, to add the total with the fix, useless.
+
+`BenchmarkReplay` on 4 cores of a machine at a load of over 300 ran 204,000 and 259,000 calls a second before, and 203,000 and 184,000 after. That is too noisy for more than a bound of about a third.
 
 ## Steps that are still to run
 

@@ -194,8 +194,8 @@ func (g *gauge) traceCall() {
 			s.lose(lost, cause())
 			losers = append(losers, i)
 		}
-		if g.course.replaced && !s.inDoubt() && s.settled.actual.Key != nil && to.would.Key == nil && to.actual.Key == nil && g.repliesOtherwise() {
-			s.suspect("%s deleted it, and would have replied otherwise", cause())
+		if g.course.replaced && !s.inDoubt() && to.alike() && g.empties(s.settled.actual, to.actual) && g.repliesOtherwise() {
+			s.suspect("%s emptied it, and would have replied otherwise", cause())
 		}
 		g.slots[i].state = s.state
 	}
@@ -240,7 +240,12 @@ func (g *gauge) isPrice(i int, onReal table.Record) bool {
 	return taken.Sign() == 0 || g.booksShortfall(pair{refunded, s.settled.actual}, pair{results[i], onReal}, taken)
 }
 
-// repliesOtherwise reports whether the other prices change the reply, which may be all that tells what a deleted key was paid.
+// empties reports whether an entry has been deleted, or has lost all that it had of the total.
+func (g *gauge) empties(before, after table.Record) bool {
+	return before.Key != nil && (after.Key == nil || g.owed(pair{would: after}).Sign() == 0 && g.owed(pair{would: before}).Sign() > 0)
+}
+
+// repliesOtherwise reports whether the other prices change the reply, which may be all that tells what an emptied key was paid.
 func (g *gauge) repliesOtherwise() bool {
 	_, was := g.rerun(real, realEntry)
 	_, would := g.rerun(other, realEntry)

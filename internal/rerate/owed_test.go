@@ -11,6 +11,7 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/rerate"
 )
 
@@ -198,13 +199,16 @@ func TestASilentTimerThatTookAnotherTurnPutsItsKeyInDoubt(t *testing.T) {
 }
 
 func TestAWrongFeeForClosingPutsTheKeyInDoubt(t *testing.T) {
-	right := shop(t, 1, "price,1")
-	l := newLedger(t, right)
-	l.call("set", order{Account: "ada", Amount: 100})
-	l.upgrade(shop(t, 1, "price,1 closing,30"), command.Activate{})
-	at := l.call("close", order{Account: "ada"}).Index
-	l.rollBack()
-	wantListed(t, must(l.replay(rerate.Options{}, map[uint32]rerate.Rules{2: right}, 0)), "ada 0 false close at index %d deleted it, and would have replied otherwise", at)
+	for _, terms := range []string{"price,1", "price,1 keep_closed,1"} {
+		right := shop(t, 1, terms)
+		l := newLedger(t, right)
+		l.call("set", order{Account: "ada", Amount: 100})
+		l.upgrade(shop(t, 1, terms+" closing,30"), command.Activate{})
+		at := l.call("close", order{Account: "ada"}).Index
+		l.rollBack()
+		wantListed(t, must(l.replay(rerate.Options{}, map[uint32]rerate.Rules{2: right}, 0)),
+			"ada 0 false close at index %d emptied it, and would have replied otherwise", at)
+	}
 }
 
 func TestPricesThatAreWrongBothWaysAreNettedWithNoDoubt(t *testing.T) {
@@ -240,4 +244,36 @@ func TestAMethodThatCameLaterCanBeLeftOut(t *testing.T) {
 	l.call("apologize", order{Account: "ada", Amount: 4})
 	l.call("apologize", order{Account: "bo", Amount: 4})
 	wantListed(t, must(l.replay(rerate.Options{Without: []string{"apologize"}}, map[uint32]rerate.Rules{2: right}, 0)), "ada 5 true\nbo -4 false")
+}
+
+func TestANewProjectPaysTheLongestKeysOnce(t *testing.T) {
+	l := newLedger(t, built(t, "../../sdk/example"))
+	for _, want := range []string{"", "already_adjusted"} {
+		for _, last := range []string{"a", "b"} {
+			refund := model.AdjustArgs{Account: strings.Repeat("k", 254) + last, Amount: 1, Incident: "version-2@0/1", Covers: []string{"version-2@0"}}
+			if got := l.call("adjust", refund).Reason; got != want {
+				t.Errorf("the account that ends in %s got %q, and not %q", last, got, want)
+			}
+		}
+	}
+}
+
+// After a restore into the wrong version, each archive has one part of it.
+func TestTheTwoPartsOfAVersionCanBeRefundedInEitherOrder(t *testing.T) {
+	if known.Bug(t, "ada has 89, and should have 98") {
+		return
+	}
+	first := rerate.Options{Until: node.End}
+	l, under := overcharged(t, func(l *ledger) {
+		first.Until.Index = l.call("charge", order{Account: "ada", Amount: 1}).Index
+		l.call("charge", order{Account: "ada", Amount: 1})
+	})
+	for _, part := range []rerate.Options{{FromIndex: first.Until.Index + 1}, first} {
+		for _, refund := range refundsOf(must(l.replay(part, under, 0))) {
+			l.call("adjust", refund)
+		}
+	}
+	if has := balanceOf(l, "ada"); has != 98 {
+		t.Errorf("ada has %d, and should have 98", has)
+	}
 }

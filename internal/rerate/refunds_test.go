@@ -107,8 +107,10 @@ func (o *office) move() {
 	o.ledger.EndImport()
 }
 
-func balanceIn(l *ledger, account int) int64 {
-	r := l.call("look", map[string]any{"account": fmt.Sprint(account)})
+func balanceIn(l *ledger, account int) int64 { return balanceOf(l, fmt.Sprint(account)) }
+
+func balanceOf(l *ledger, account string) int64 {
+	r := l.call("look", map[string]any{"account": account})
 	var balance int64
 	fmt.Sscanf(string(must(l.Catalog().Active().Description.Find("look").Reply.ToJSON(nil, r.Reply))), `{"balance":%d`, &balance)
 	return balance

@@ -3,6 +3,8 @@ package main
 
 import (
 	"errors"
+	"strconv"
+	"strings"
 
 	"example.com/rulebook/sdk"
 )
@@ -39,7 +41,7 @@ type Adjustment struct {
 func adjust(tx sdk.Tx[Account], owed Adjustment) (Account, error) {
 	account, _ := tx.Get(owed.Account)
 	note := func(name string) string {
-		return "the incident " + name + " is settled for the account " + owed.Account
+		return shortened("the incident " + name + " is settled for the account " + owed.Account)
 	}
 	for _, name := range append(owed.Covers, owed.Incident) {
 		if _, settled := tx.Get(note(name)); settled {
@@ -60,6 +62,18 @@ func adjust(tx sdk.Tx[Account], owed Adjustment) (Account, error) {
 		tx.Put(note(name), &Account{})
 	}
 	return *account, nil
+}
+
+// shortened fits a key into 255 bytes, by ending a longer one with its FNV-1a hash.
+func shortened(key string) string {
+	if len(key) <= 255 {
+		return key
+	}
+	hash := uint64(14695981039346656037)
+	for _, b := range []byte(key) {
+		hash = (hash ^ uint64(b)) * 1099511628211
+	}
+	return strings.ToValidUTF8(key[:239], "") + strconv.FormatUint(hash, 16)
 }
 
 func init() {

@@ -87,7 +87,9 @@ func leave(tx sdk.Tx[Account], o Order) (struct{}, error) {
 func closeAccount(tx sdk.Tx[Account], o Order) (Account, error) {
 	a, _ := tx.Get(o.Account)
 	out := Account{Balance: a.Balance - term("closing")}
-	tx.Delete(o.Account)
+	if tx.Delete(o.Account); term("keep_closed") > 0 {
+		tx.Put(o.Account, &Account{})
+	}
 	return out, nil
 }
 
