@@ -204,8 +204,12 @@ func TestAKillInMidWriteLeavesNoDoubt(t *testing.T) {
 		{"the process was killed", before, false},
 		{"the machine restarted", mark{saves: 3, boot: 1}.encode(), true},
 	} {
-		dir := t.TempDir()
-		check(t, os.CopyFS(dir, os.DirFS(live)))
+		dir, err := "", os.ErrNotExist
+		for errors.Is(err, os.ErrNotExist) { // Pebble may still be removing the files that its opening replaced.
+			dir = t.TempDir()
+			err = os.CopyFS(dir, os.DirFS(live))
+		}
+		check(t, err)
 		path, wal := tailOf(t, vfs.Default, dir)
 		check(t, errors.Join(os.Truncate(path, int64(wal.replayable()-500)), os.WriteFile(dir+"/log/"+markName, c.mark, 0o600)))
 		torn, err := Open(vfs.Default, dir, testID, nil)
