@@ -3,8 +3,10 @@
 Each note says what went wrong, why, what was tried, and which test holds the fix. A note describes the code of its own day:
 [Known issues](../../README.md#known-issues) lists what is open now. The bugs that were found before release 1.1.0 are in [one table](first-release.md).
 
+- [A new 5G gateway refused some copies of updates that an old one had charged](5g-copy-gets-400-during-a-roll.md)
 - [Copies of a 5G request had different dates, so one was charged again or refused](5g-copy-is-dated-otherwise-than-its-first.md)
 - [A deferred 5G report freed a grant that was still in use](5g-deferred-report-frees-its-grant.md)
+- [A deferred report of one UPF spent another's grant](5g-deferred-report-spends-another-upfs-grant.md)
 - [An unmarked copy of a 5G event, with a later time, was charged again after five minutes](5g-event-is-charged-again-after-five-minutes.md)
 - [Small malformed requests took the 5G gateway to gigabytes](5g-gateway-keeps-malformed-requests.md)
 - [The 5G gateway never registered again with an NRF that takes heartbeats for a forgotten profile](5g-gateway-stays-forgotten-by-its-nrf.md)
@@ -26,7 +28,9 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A loan piled up reservations until the session got 4010](a-loan-piles-up-reservations-until-4010.md)
 - [A malformed query was partly ignored](a-malformed-query-is-partly-ignored.md)
 - [A new history hid a method](a-new-history-hid-a-method.md)
+- [A new project could not refund a long key](a-new-project-cannot-refund-a-long-key.md)
 - [A panic in the loop hung the replica](a-panic-hung-the-loop.md)
+- [A past burst at an idle replica turned admission off](a-past-burst-turns-admission-off.md)
 - [A copy of a past state showed a later balance](a-past-copy-shows-a-later-balance.md)
 - [A snapshot that was pruned while it loaded was called forged](a-pruned-snapshot-is-called-forged.md)
 - [The raise to level 6 rolled back sound rules](a-raise-rolls-back-sound-rules.md)
@@ -66,6 +70,8 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An import misread an export of another layout with the same fields](an-export-of-another-layout-is-misread.md)
 - [An interrupted import blamed its file](an-interrupted-import-blames-its-file.md)
 - [An archiver that was too old spoilt the archive](an-old-archiver-spoils-the-archive.md)
+- [An overload of bytes stopped the cluster](an-overload-of-bytes-stops-the-cluster.md)
+- [An overload of wide calls collapsed](an-overload-of-wide-calls-collapses.md)
 - [An overshoot is billed on a neighbour's terms](an-overshoot-is-billed-on-a-neighbours-terms.md)
 - [An overshoot lets a top-up be granted twice](an-overshoot-lets-a-top-up-be-granted-twice.md)
 - [An overshoot takes an overtaken report's cover](an-overshoot-takes-an-overtaken-reports-cover.md)
@@ -143,6 +149,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The Go client kept the descriptions of a lost history's versions](client-keeps-lost-descriptions.md)
 - [Where observers outnumbered voters, the Go client never took a `not_relayed` call to a voter](client-never-takes-an-unlisted-call-to-a-voter.md)
 - [Every call of a Go client of 1.2.0 timed out under rules with parts](client-of-1.2.0-times-out-under-rules-with-parts.md)
+- [Behind a balancer, clients stayed on a replica that was cut off](client-stays-on-a-cut-off-replica.md)
 - [After an override, a client could follow a list of voters that the cluster had given up](client-takes-a-list-left-behind.md)
 - [The Python and Java clients never reached a name's second address](clients-never-reach-a-second-address.md)
 - [The command line made one name or key of two that were not UTF-8](command-line-merges-names-and-keys.md)
@@ -331,8 +338,10 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A kilobyte that was reported in pieces could go unpaid](kilobyte-in-pieces.md)
 - [A voter that lagged made `revoke` leave a change of voters unsigned](lagging-voter-costs-a-signature.md)
 - [Lanterna's modules could not replace those of release 1.1.0](lanterna-cannot-replace-its-last-release.md)
+- [A burst of calls with large replies stopped all answers](large-replies-stop-all-answers.md)
 - [Below format level 3, a copy that was sent just before `kept_until` could run again](last-minute-at-level-2.md)
 - [A learner's key could still crash every voter, through one on an empty disk](last-term-through-an-empty-disk.md)
+- [A late answer set the Go client's clock back](late-answer-sets-the-clock-back.md)
 - [A late copy charged an event that had got 4012](late-copy-charges-a-refused-event.md)
 - [A snapshot of a lost history that landed after an override was shown and backed up as the new history's](late-copy-of-a-lost-history.md)
 - [A late copy of a Diameter request was charged again, and a late report was not charged at all](late-diameter-requests.md)
@@ -411,6 +420,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Two archives that were not being written paged nobody](no-page-for-an-archive-that-is-not-written.md)
 - [No refund could be written after a restore into the wrong version](no-refund-after-a-restore-into-the-wrong-version.md)
 - [A version that made a method read-only was not rolled back](no-rollback-after-a-method-turns-read-only.md)
+- [The job `notice` took all credit at once if `seconds` was left out](notice-without-seconds-takes-credit-at-once.md)
 - [`job NAME null` ran the job on every row, with zero arguments](null-arguments-run-a-job-with-zeros.md)
 - [Addresses of observers could make every greeting too large](observer-addresses-break-every-handshake.md)
 - [An observer said that it was ready while a majority's disks hung](observer-is-ready-while-a-majority-of-disks-hang.md)
@@ -743,6 +753,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One undated event made a backlog free](undated-event-makes-a-backlog-free.md)
 - [An undated update under a used number got 2001, and was not charged](undated-update-under-a-used-number.md)
 - [The undo log kept a copy of a record for every write, so one burst took gigabytes](undo-log-takes-gigabytes.md)
+- [Undo logs filled the memory while disks stalled](undo-logs-fill-the-memory-while-disks-stall.md)
 - [A 5G event that nothing tells from another was served by default](unnamed-5g-event-is-served-by-default.md)
 - [A reader that named no history missed a restore](unnamed-reader-misses-a-restore.md)
 - [A session that set no numbers was cut off, or paid money, beside its own bundle](unnumbered-session-pays-beside-its-bundle.md)
