@@ -4,6 +4,16 @@
 cores=$(nproc)
 mapfile -t allowed < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read -r low high; do seq "$low" "${high:-$low}"; done)
 
+# spare_the_disk keeps the builds in memory, if they could leave the tests' replicas under the 5 GiB that an archive needs.
+spare_the_disk() {
+	local free memory
+	free=$(df --output=avail -BG "${work:?}" | tr -dc 0-9) memory=$(awk '/^MemAvailable/ { print int($2 / 2^20) }' /proc/meminfo)
+	echo "There are $free GiB free on the disk, and $memory GiB of memory."
+	if ((free < 30 && memory > 80)) && mount -t tmpfs -o size=32G tmpfs "$work"; then
+		export GOCACHE=$work/go-cache
+	fi
+}
+
 # side_by_side says whether there are enough cores to share out. With fewer, one step runs at a time, on them all.
 side_by_side() { ((cores >= 16)); }
 

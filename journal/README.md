@@ -49,6 +49,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [One loop, four lanes](the-loop.md): a replica without I/O, its elections and its clock.
 - [Taking over from a silent leader](taking-over.md): within milliseconds, by consent, and never for mere load.
 - [Hiding stalls](hiding-stalls.md): clients that never came home, answers from a first copy, a limit that is learnt, and heirs that lost.
+- [A price for bytes](a-price-for-bytes.md): bounding what admitted calls carry and replace.
 - [Keeping the first voters from forming a second ledger](evidence-of-later-voters.md): a note outside the disk, and what no replica could know.
 - [Full cores, and hosts that stall](full-cores.md): telling them apart, so that only the second cause takeovers.
 - [Executing before commit](undo-log.md): an undo log, and not layers of changes.
