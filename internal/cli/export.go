@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/durable"
 	"example.com/rulebook/internal/export"
+	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/node/storage"
 )
 
@@ -79,6 +80,8 @@ func (c *exportCommand) withState(ctx context.Context, out *output, use func(sta
 		}
 		return use(state, 0)
 	}
+	var replay *node.Replay
+	var err error
 	switch {
 	case c.From == "" && c.chosen():
 		return errors.New("a live cluster has only its present state: name an archive with --from")
@@ -86,14 +89,14 @@ func (c *exportCommand) withState(ctx context.Context, out *output, use func(sta
 		return c.withFreshSnapshot(ctx, out, func(_ string, copyTo func(io.Writer) error) error {
 			return useFile(archive.Pipe(copyTo), c.SnapshotRate)
 		})
-	case !isArchive(c.From):
-		file, err := c.openBackup(c.From)
-		if err != nil {
-			return err
+	case isArchive(c.From):
+		replay, err = c.replay(ctx, out, c.checkerFor(&c.target, out), c.From)
+	default:
+		var file *os.File
+		if file, replay, err = c.openChecked(ctx, c.checkerFor(&c.target, out), c.From); file != nil {
+			return useFile(file, 0)
 		}
-		return useFile(file, 0)
 	}
-	replay, err := c.replay(ctx, out, c.checkerFor(&c.target, out), c.From)
 	if err != nil {
 		return err
 	}

@@ -81,22 +81,31 @@ func (c *cutoff) openBackup(path string) (*os.File, error) {
 	return nil, err
 }
 
+// openChecked is openBackup, but an archive's snapshot whose signature is to be checked comes as its state, with no file.
+func (c *cutoff) openChecked(ctx context.Context, checker archiveChecker, path string) (*os.File, *node.Replay, error) {
+	file, err := c.openBackup(path)
+	if err != nil || !archive.IsSnapshot(file) {
+		return file, nil, err
+	}
+	replay, err := checker.loadSnapshot(ctx, path)
+	if replay == nil && err == nil {
+		return file, nil, nil
+	}
+	file.Close()
+	return nil, replay, err
+}
+
 // load returns the state in a backup, or the chosen one of an archive. The caller must close it.
 func (c *cutoff) load(ctx context.Context, out *output, checker archiveChecker, place string) (*node.Replay, error) {
 	if isArchive(place) {
 		return c.replay(ctx, out, checker, place)
 	}
-	file, err := c.openBackup(place)
-	if err != nil {
-		return nil, err
+	file, replay, err := c.openChecked(ctx, checker, place)
+	if file == nil {
+		return replay, err
 	}
 	defer file.Close()
-	if archive.IsSnapshot(file) {
-		if replay, err := checker.loadSnapshot(ctx, place); replay != nil || err != nil {
-			return replay, err
-		}
-	}
-	replay, err := node.OpenReplay(archive.Paced(ctx, file, 0))
+	replay, err = node.OpenReplay(archive.Paced(ctx, file, 0))
 	if errors.Is(err, storage.ErrDamaged) {
 		err = fmt.Errorf("%w\nCopy the file again, or use another backup", err)
 	}

@@ -7,7 +7,7 @@
 - The manual's own command, which gave no credentials.
 - Credentials that were mistyped, or lacked a file.
 - A folder from before the raise to level 6, while the cluster was gone, or only had no majority.
-- The file of one snapshot in place of the archive.
+- The file of one snapshot in place of the archive. `export` still read that unchecked after the first fix, since it opened the file by itself.
 - A bound before the raise, which only drew a warning.
 
 **Cause.** The check passed unless it knew a reason to fail. Every "cannot tell" became "check nothing", with a warning. And the question of when signatures began waited for a replica that served, though any replica can answer it.
