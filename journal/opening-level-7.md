@@ -22,7 +22,7 @@ Every failure that it printed has that message, or the alarm of a short disk.
 | Wait for a running probation to end, or for the archiver's first signed snapshot | Both need served calls, and the cluster serves none until it is raised |
 | Always go to level 7 | It takes away the way back to 1.5.0 from those who had not raised the level yet |
 | Always stop at level 6 | In a probation, that level [can roll sound rules back](bugs/a-raise-rolls-back-sound-rules.md) |
-| **Stop at level 6, unless a probation runs** | Chosen |
+| **Stop at level 6, unless a probation runs or is scheduled** | Chosen |
 
 The holds for relays and for short disks still apply at level 4, since it is the raise to 5 that can stop calls. The remedy stays `--raise 5`, which no archiver can block.
 

@@ -168,7 +168,8 @@ func (r *voting) nextLevel() int {
 	switch c := r.Catalog(); {
 	case c.Level < stopover:
 		return stopover
-	case c.Active().Probation.Verdict == protocol.ProbationRunning: // The levels before could take it for failed, on the counts that they inherit.
+	case c.Active().Probation.Verdict == protocol.ProbationRunning || c.Schedule.Pending():
+		// The levels before could take that probation, or the schedule's, for failed, on the counts that they inherit.
 		return max(release.LowestServed, int(release.NoCallerLacksAPast))
 	}
 	return release.LowestServed
