@@ -12,5 +12,6 @@ Refusing the report was the first idea. But release 1.5.0 reports level 5 until 
 For the same reason, one that begins an archive which the replica does not know is still served at level 6.
 
 **What is left.** An archiver of 1.4.0 that begins a new archive at level 6 writes it unsigned. One of 1.5.0 whose archive has no sound signed snapshot waits until it is replaced, and says so.
+One that restarts also gets no log while it loads its snapshot, which an independent test (a model) showed. Its reports are then those of 1.4.0, so the manual has archivers replaced first.
 
 **Tests.** `standby-archiver.txtar` and `signed-after-a-raise.txtar`.
