@@ -168,7 +168,7 @@ func (r *voting) nextLevel() int {
 	switch c := r.Catalog(); {
 	case c.Level < stopover:
 		return stopover
-	case c.Active().Probation.Verdict == protocol.ProbationRunning || c.Schedule.Pending():
+	case c.Active().Probation.Verdict == protocol.ProbationRunning || c.Schedule.Pending() && c.Schedule.Probation.Window > 0:
 		// The levels before could take that probation, or the schedule's, for failed, on the counts that they inherit.
 		return max(release.LowestServed, int(release.NoCallerLacksAPast))
 	}
