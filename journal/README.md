@@ -232,6 +232,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A faster CI](a-faster-ci.md): where the hour went, a cache for tests alone, and lanes on their own cores.
 - [Retired tests](retired-tests.md): how a test that vanishes is noticed, and what became of each.
 - [Review: the quicker CI, and the tests that changed after 1.4.0](reviews/changed-for-1.5.0.md): four checks restored, and what was accepted.
+- [Review: changes to tests that nobody had checked](reviews/changed-after-1.5.0.md): none is still weaker, and two tests pass only for their seeds.
 - [Suspicions for 1.5.0](reviews/suspicions-for-1.5.0.md): leads that no test shows yet.
 - [The simulator](simulator.md): seeds, stories and planted bugs.
 - [An hour's soak, new seeds and fuzzing](soak-seeds-and-fuzzing.md): what stayed level, one wrong check, and three small finds.

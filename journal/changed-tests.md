@@ -1352,7 +1352,7 @@ The mirror's `sims-and-terms.txtar` now has both.
 
 Their links let packets overtake each other, and a closed connection overtake its last packets. TCP does neither, and that made two tests depend on their seeds. Those tests now keep each link in order, and every storm still reorders.
 Their limits and seeds are the same. Their callers now send commands with ids, ignore a replica that they have left, and return from another site, as the Go client does. `-tellings` runs more seeds. See [Hiding stalls](hiding-stalls.md).
-The planted faults that name sets of voters or offers follow the new text. **Review:** none yet.
+The planted faults that name sets of voters or offers follow the new text. **Review:** [sound, though both tests still fail with more seeds](reviews/changed-after-1.5.0.md).
 
 ## Smaller changes of release 1.5.0
 
@@ -1377,6 +1377,7 @@ The planted faults that name sets of voters or offers follow the new text. **Rev
 
 `flipped-bit.txtar` damages a log just before a call, and expects an override to lose that call. Once, on a very busy machine, the call survived. The test flipped a bit before the call's *last* copy, and a call that is sent again is logged again.
 That run's log was not kept, so we infer the cause: sending the call several times under one key gives the same failure. The test now flips the bit before the first copy. With one copy that is the same bit, and no assertion has changed.
+**Review:** [as strict](reviews/changed-after-1.5.0.md).
 
 The 5G gateway now [refuses the repeat of a request that has no name](the-5g-gateway.md#a-check-of-that-argument), so four tests that expected the first answer have changed. `TestEveryVersionChargesEachRequestOnceAtEitherGateway` gives its message a reference, and `TestEqualReportsOfOneSecondAreNotTakenForCopies` numbers its containers from 1.
 `TestEventsWithNoIdentifierAreToldApartByAllThatTheySay` expects the refusal. So does `TestFree5GCsClient` where nothing is numbered, and it has a new case with numbered containers. Each still checks the same charges.
