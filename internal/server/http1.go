@@ -106,6 +106,6 @@ func (s *Server) answerPlainCall(c *conn, call *api.Command) (open bool) {
 	c.account.Hold(len(response))
 	defer c.account.Hold(-len(response))
 	c.raw.SetWriteDeadline(time.Now().Add(readWithin))
-	_, err := c.plain.Write(response)
+	_, err := c.Write(response)
 	return err == nil && !last
 }

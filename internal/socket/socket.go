@@ -55,6 +55,25 @@ func (c *Conn) Read(p []byte) (int, error) {
 // FoundEmpty reports whether the latest Read had to wait. Only plain TCP can tell.
 func (c *Conn) FoundEmpty() bool { return c.in.starved }
 
+// MostUnread is as far as Unread counts.
+const MostUnread = 32 << 10
+
+var peeks = sync.Pool{New: func() any { return new([MostUnread]byte) }}
+
+// Unread counts the bytes that have arrived and not been read. Only plain TCP can tell.
+func (c *Conn) Unread() (n int, known bool) {
+	if c.raw == nil {
+		return 0, false
+	}
+	room := peeks.Get().(*[MostUnread]byte)
+	defer peeks.Put(room)
+	c.raw.Control(func(fd uintptr) { // it fails only for a closed connection
+		peeked, _, err := syscall.Recvfrom(int(fd), room[:], syscall.MSG_PEEK)
+		n, known = max(peeked, 0), err == nil || err == syscall.EAGAIN
+	})
+	return n, known
+}
+
 func (c *Conn) Write(p []byte) (int, error) {
 	if c.raw == nil {
 		return c.Conn.Write(p)

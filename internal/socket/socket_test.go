@@ -84,3 +84,19 @@ func TestAnotherKindOfConnectionKeepsItsOwnCalls(t *testing.T) {
 		t.Errorf("read %q: %v", got, err)
 	}
 }
+
+func TestUnreadCountsWhatWaitsAndLeavesItThere(t *testing.T) {
+	near, far := pair(t)
+	if n, known := far.Unread(); n != 0 || !known {
+		t.Fatalf("an empty socket has %d bytes, known: %v", n, known)
+	}
+	_, err := near.Write([]byte("abcde"))
+	check(t, err)
+	_, err = io.ReadFull(far, make([]byte, 2))
+	check(t, err)
+	for range 2 {
+		if n, known := far.Unread(); n != 3 || !known {
+			t.Fatalf("got %d bytes, known: %v, want 3", n, known)
+		}
+	}
+}
