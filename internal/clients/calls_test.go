@@ -50,6 +50,7 @@ func TestCalls(t *testing.T) {
 		d.expect("invalid", "connect", plainFolder(t, "replica.invalid:7100"), "-", 1000)
 
 		checkDoubt(d, startProxy(t, cluster))
+		checkHost(d, startProxy(t, cluster))
 		checkFailover(d, startProxy(t, cluster), startProxy(t, cluster))
 	})
 }
@@ -94,6 +95,20 @@ func checkFeed(d *driver, c *cluster) {
 	d.expect("refused too_large", "feed", first, end.History, end.Through, strings.Repeat("k", 30<<10))
 }
 
+// checkHost has a client call through a proxy that routes by name.
+func checkHost(d *driver, p *proxy) {
+	named := strings.Replace(p.address, "127.0.0.1", "localhost", 1)
+	p.plan(func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if r.Host != named {
+			refuse("not_found", false, false)(w, r, replica)
+			return
+		}
+		pass(w, r, replica)
+	})
+	d.connect(plainFolder(d.t, named), "-", time.Minute)
+	d.expect("ok 0", "balance", "nobody")
+}
+
 func checkDoubt(d *driver, p *proxy) {
 	account := d.name + "-doubt"
 	d.connect(plainFolder(d.t, p.address), "-", time.Minute)
@@ -106,11 +121,11 @@ func checkDoubt(d *driver, p *proxy) {
 	}
 
 	p.plan(lose, refuse("overloaded", true, false), garble, stall, pass)
-	d.expect("ok 1", "pay", account, 1)
+	d.expect("ok 1", "keyless", account, 1)
 	p.expectOneKey(d.t)
 
 	p.plan(lose, refuse("forbidden", false, false))
-	d.expect("unknown forbidden", "pay", account, 1)
+	d.expect("unknown forbidden", "keyless", account, 1)
 	d.expect("unknown forbidden", "again")
 	p.then(pass)
 	d.expect("ok 2", "again")

@@ -18,6 +18,7 @@ import (
 //
 //	connect FOLDER SITE|- TIMEOUT_MS                 makes the client that later commands use, and close closes it
 //	pay ACCOUNT AMOUNT [KEY FIRST_SENT LIFETIME]     the times are in seconds
+//	keyless ACCOUNT AMOUNT                           pays, and leaves the key to the client
 //	again                                            resends the last payment with the same Key object, or the one handed back
 //	leave ACCOUNT AMOUNT                             starts a payment, and does not wait for it
 //	hurry TIMEOUT_MS                                 reads a balance with a timeout of its own

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /**
  * Chooses one of a name's addresses, and keeps to it until it fails. HttpClient would try only the first, and it takes
@@ -23,6 +24,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class Host {
     private static final long STAGGER_MILLIS = 100;
+    /** The names that HttpClient takes. */
+    private static final Pattern PLAIN = Pattern.compile("(?i)((?!-)[a-z\\d-]{1,63}(?<!-)\\.)*[a-z][a-z\\d-]{0,62}(?<!-)");
     private static final ExecutorService THREADS = Executors.newCachedThreadPool(work -> {
         var thread = new Thread(work, "rulebook-lookup");
         thread.setDaemon(true);
@@ -31,7 +34,7 @@ final class Host {
 
     private final String name;
     private final int port;
-    private CompletableFuture<InetAddress> chosen;
+    private CompletableFuture<String> chosen;
     private List<InetAddress> addresses = List.of(); // Those that failed latest come last. One choice at a time uses it.
 
     Host(String name, int port) {
@@ -39,7 +42,8 @@ final class Host {
         this.port = port;
     }
 
-    synchronized CompletableFuture<InetAddress> address() {
+    /** Returns the host for a URI. That is the name if it leads to the chosen address, since a proxy may route by it. */
+    synchronized CompletableFuture<String> address() {
         if (chosen == null) {
             chosen = CompletableFuture.supplyAsync(this::choose, THREADS);
         }
@@ -47,26 +51,28 @@ final class Host {
     }
 
     /** Has the next request look the name up again, unless that has been done since this choice. */
-    synchronized void failed(CompletableFuture<InetAddress> choice) {
+    synchronized void failed(CompletableFuture<String> choice) {
         if (choice == chosen && choice.isDone()) {
             chosen = null;
         }
     }
 
-    private InetAddress choose() {
+    private String choose() {
         try {
-            var found = new ArrayList<>(lookUp());
+            List<InetAddress> listed = lookUp();
+            var found = new ArrayList<>(listed.isEmpty() ? addresses : listed);
             found.sort(Comparator.comparing(addresses::indexOf));
             addresses = found;
             InetAddress best = found.size() == 1 ? found.get(0) : firstToAccept(found);
             found.remove(best);
             found.add(best); // It will have failed by the next choice.
-            return best;
+            return listed.indexOf(best) == 0 && PLAIN.matcher(name).matches() ? name : best.getHostAddress();
         } catch (UnknownHostException | ExecutionException | InterruptedException e) {
             throw new CompletionException(e);
         }
     }
 
+    /** Returns none if the name servers fail, and the earlier addresses must do. */
     private List<InetAddress> lookUp() throws UnknownHostException {
         try {
             return List.of(InetAddress.getAllByName(name));
@@ -74,7 +80,7 @@ final class Host {
             if (addresses.isEmpty()) {
                 throw e;
             }
-            return addresses;
+            return List.of();
         }
     }
 

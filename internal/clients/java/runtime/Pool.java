@@ -1,6 +1,5 @@
 package rulebook;
 
-import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
@@ -26,9 +25,9 @@ final class Pool {
         return current;
     }
 
-    URI base(InetAddress address, int port) {
+    URI base(String host, int port) {
         try {
-            return new URI(tls == null ? "http" : "https", null, address.getHostAddress(), port, null, null, null);
+            return new URI(tls == null ? "http" : "https", null, host, port, null, null, null);
         } catch (URISyntaxException e) {
             throw new IllegalArgumentException(e);
         }

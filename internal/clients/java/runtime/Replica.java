@@ -1,6 +1,5 @@
 package rulebook;
 
-import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -76,7 +75,7 @@ final class Replica {
     final class Route {
         private final long began = System.nanoTime();
         private final Pool.Generation connections = pool.current();
-        private final CompletableFuture<InetAddress> choice = host.address();
+        private final CompletableFuture<String> choice = host.address();
 
         String address() {
             return address;

@@ -92,6 +92,7 @@ public final class Driver {
                 yield "closed";
             }
             case "pay" -> pay(new PayArgs(words[1], Long.parseLong(words[2])), words.length == 3 ? Key.random() : keyOf(words));
+            case "keyless" -> pay(new PayArgs(words[1], Long.parseLong(words[2])), null);
             case "again" -> retry.get();
             case "leave" -> leave(new PayArgs(words[1], Long.parseLong(words[2])), Key.random(), client);
             case "hurry" -> "ok " + client.withTimeout(Duration.ofMillis(Long.parseLong(words[1]))).balance(new BalanceArgs()).reply();
@@ -145,7 +146,7 @@ public final class Driver {
     private String pay(PayArgs args, Key key) {
         retry = () -> pay(args, key);
         try {
-            Answer<PayReply> answer = client.pay(args, key);
+            Answer<PayReply> answer = key == null ? client.pay(args) : client.pay(args, key);
             assert answer.keptUntil().orElseThrow().isAfter(answer.time());
             return "ok " + answer.reply().balance();
         } catch (UnknownException e) {

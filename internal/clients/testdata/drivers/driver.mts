@@ -22,7 +22,7 @@ function describe(write: till.Write): string {
   return [...words, ...events.map((event) => `${event.key}=${event.value(till.PaidEvent).balance}`)].join("/");
 }
 
-async function pay(account: string, amount: bigint, key = till.Key.random()): Promise<string> {
+async function pay(account: string, amount: bigint, key?: till.Key): Promise<string> {
   retry = () => pay(account, amount, key);
   try {
     const answer = await client.pay({ account, amount }, { key });
@@ -90,11 +90,12 @@ const commands: Record<string, (...words: string[]) => Promise<unknown>> = {
   },
   async pay(account, amount, name, firstSent, lifetime) {
     const key = name ? new till.Key(name, new Date(Number(firstSent) * 1000), Number(lifetime) * 1000) : undefined;
-    return pay(account, BigInt(amount), key);
+    return pay(account, BigInt(amount), key ?? till.Key.random());
   },
+  keyless: (account, amount) => pay(account, BigInt(amount)),
   again: () => retry(),
   async leave(account, amount) {
-    pay(account, BigInt(amount)).catch(explain);
+    pay(account, BigInt(amount), till.Key.random()).catch(explain);
     return "left";
   },
   hurry: async (timeoutMs) => `ok ${(await client.balance({}, { timeoutMs: Number(timeoutMs) })).reply.balance}`,

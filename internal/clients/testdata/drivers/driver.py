@@ -55,7 +55,10 @@ class Driver:
         made = till.Key(name, datetime.fromtimestamp(int(first_sent), UTC), timedelta(seconds=int(lifetime)))
         return self._pay(account, int(amount), made)
 
-    def _pay(self, account: str, amount: int, key: till.Key) -> str:
+    def keyless(self, account: str, amount: str) -> str:
+        return self._pay(account, int(amount), None)
+
+    def _pay(self, account: str, amount: int, key: till.Key | None) -> str:
         self.retry = lambda: self._pay(account, amount, key)
         try:
             answer = self.client.pay(account=account, amount=amount, idempotency_key=key)
