@@ -39,7 +39,7 @@ func newDoor() door {
 
 // admit makes a stranger's connection a peer's, and reports whether there is room for it.
 func (d door) admit(raw net.Conn, peer string) bool {
-	d.strangers.Leave(raw)
+	d.strangers.Pass(raw)
 	d.admitted.Enter(raw)
 	loser := d.admitted.Grant(raw, peer)
 	return loser == nil || loser.Conn != raw

@@ -10,8 +10,6 @@ import (
 	"net/netip"
 	"testing"
 	"testing/synctest"
-
-	"example.com/rulebook/internal/proof/known"
 )
 
 // A hall is a listener whose connections are pipes.
@@ -74,9 +72,6 @@ func TestStrangersHoldFewConnectionsAndLittleMemory(t *testing.T) {
 }
 
 func TestAHostWithManyAddressesCannotEndAPeersHandshake(t *testing.T) {
-	if known.Bug(t, "the peer's handshake was cut off") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		h := make(hall)
 		s := &server{tls: new(tls.Config), peers: []peer{{name: "smf.example.net"}}, log: slog.New(slog.DiscardHandler)}

@@ -11,7 +11,7 @@ import (
 //
 // A connection is a stranger's until it shows a certificate, and then a member's. Members have
 // fewer slots than the total, so there is always space in which to show a certificate. When the
-// total is reached, the host with the most strangers' connections loses its oldest.
+// total is reached, a stranger from the most crowded network makes way.
 //
 // A member may have every slot that nobody else wants. When all are taken, the member that has
 // the most gives up its newest, but only to one that will still have no more than it.
@@ -19,31 +19,38 @@ import (
 type Limit struct {
 	total, slots int
 
-	mu                 sync.Mutex
-	strangers, members groups
+	mu        sync.Mutex
+	strangers crowd
+	members   groups
 }
 
 // NewLimit allows total connections, of which so many slots may be members'.
 func NewLimit(total, slots int) *Limit {
-	return &Limit{total: total, slots: slots, strangers: newGroups(), members: newGroups()}
+	return &Limit{total: total, slots: slots, strangers: newCrowd(), members: newGroups()}
 }
 
 // Enter takes in a stranger.
 func (l *Limit) Enter(c net.Conn) {
-	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.strangers.all)+len(l.members.all) == l.total {
-		l.strangers.expel(l.strangers.longest().Front())
+		l.strangers.expel()
 	}
-	l.strangers.add(Held{c, host})
+	l.strangers.add(c)
+}
+
+// Pass is Leave for a stranger that has proved to be a member, and takes no slot here.
+func (l *Limit) Pass(c net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.strangers.recognize(c)
 }
 
 // Grant gives a member's connection a slot. It returns the connection that was closed for want of one, which may be the newcomer.
 func (l *Limit) Grant(c net.Conn, member string) (loser *Held) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.strangers.remove(c) {
+	if !l.strangers.recognize(c) {
 		return nil // it has made way already
 	}
 	line := l.members.add(Held{c, member})
@@ -67,7 +74,7 @@ func (l *Limit) Leave(c net.Conn) {
 // Held is a connection, and whose it is.
 type Held struct {
 	Conn   net.Conn
-	Holder string // a stranger's host, or a member's name
+	Holder string // a member's name
 }
 
 // groups keeps connections in a line for each holder, oldest first.
@@ -89,16 +96,14 @@ func (c groups) add(g Held) (line *list.List) {
 	return line
 }
 
-func (c groups) remove(conn net.Conn) (found bool) {
-	e, found := c.all[conn]
-	if found {
+func (c groups) remove(conn net.Conn) {
+	if e, found := c.all[conn]; found {
 		holder := e.Value.(Held).Holder
 		if c.lines[holder].Remove(e); c.lines[holder].Len() == 0 {
 			delete(c.lines, holder)
 		}
 		delete(c.all, conn)
 	}
-	return found
 }
 
 func (c groups) expel(e *list.Element) *Held {

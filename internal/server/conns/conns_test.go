@@ -84,3 +84,33 @@ func TestGreedyMembersSettleAtEqualShares(t *testing.T) {
 		t.Fatalf("the one with least could not grow: %s", shares())
 	}
 }
+
+func TestAFloodFromManyAddressesLeavesOtherNetworksAndFamiliarHostsAlone(t *testing.T) {
+	for _, c := range []struct{ flood, elsewhere, within string }{
+		{"10.0.%d.%d", "10.0.200.1", "10.0.1.7"},
+		{"2001:db8:0:%x::%x", "2001:db8:1::1", "2001:db8:0:1::7"},
+		{"2001:db8:%x:%x::1", "192.0.2.1", "2001:db8:1:7::1"},
+	} {
+		l := NewLimit(65, 1)
+		member := arrive(l, c.within)
+		l.Grant(member, "ann")
+		newcomer, familiar := arrive(l, c.elsewhere), arrive(l, c.within)
+		var flood []*visitor
+		for i := range 4000 {
+			flood = append(flood, arrive(l, fmt.Sprintf(c.flood, i%16, 8+i/16%200)))
+		}
+		if newcomer.closed || familiar.closed || member.closed || stayed(flood) != 62 {
+			t.Errorf("%d of the flood %s stayed, beside %+v and %+v", stayed(flood), c.flood, newcomer, familiar)
+		}
+	}
+}
+
+func TestFewHostsAreRemembered(t *testing.T) {
+	l := NewLimit(2, 0)
+	for i := range 2 * mostFamiliar {
+		l.Pass(arrive(l, fmt.Sprintf("2001:db8::%x", i)))
+	}
+	if hosts, waiting := len(l.strangers.familiar), len(l.strangers.line); hosts != mostFamiliar || waiting != 0 {
+		t.Errorf("%d hosts are remembered, and %d connections wait", hosts, waiting)
+	}
+}

@@ -1,45 +1,39 @@
 package diameter
 
 import (
+	"crypto/tls"
 	"net"
-	"net/netip"
-	"slices"
 	"sync"
+
+	"example.com/rulebook/internal/server/conns"
 )
 
 // mostStrangers bounds the connections that have yet to exchange capabilities. Each holds a file and a buffer.
 const mostStrangers = 256
 
-// lobby holds those connections. When it is full, the oldest of the address
-// that has most makes way, so that idle strangers cannot keep a peer out.
+// lobby holds those connections. When it is full, one makes way, so that idle strangers cannot keep a peer out.
 type lobby struct {
-	mu      sync.Mutex
-	waiting []stranger // oldest first
-}
-
-type stranger struct {
-	socket net.Conn
-	from   netip.Addr
+	once  sync.Once
+	limit *conns.Limit
 }
 
 func (l *lobby) enter(socket net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.waiting = append(l.waiting, stranger{socket, addressOf(socket.RemoteAddr())}); len(l.waiting) <= mostStrangers {
-		return
-	}
-	counts, oldest := map[netip.Addr]int{}, len(l.waiting)-1
-	for i, s := range slices.Backward(l.waiting) {
-		if counts[s.from]++; counts[s.from] >= counts[l.waiting[oldest].from] {
-			oldest = i
-		}
-	}
-	go l.waiting[oldest].socket.Close() // which may wait, under TLS
-	l.waiting = slices.Delete(l.waiting, oldest, oldest+1)
+	l.once.Do(func() { l.limit = conns.NewLimit(mostStrangers, 0) })
+	l.limit.Enter(bare(socket))
 }
 
-func (l *lobby) leave(socket net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waiting = slices.DeleteFunc(l.waiting, func(s stranger) bool { return s.socket == socket })
+func (l *lobby) leave(socket net.Conn, admitted bool) {
+	if admitted {
+		l.limit.Pass(bare(socket))
+	} else {
+		l.limit.Leave(bare(socket))
+	}
+}
+
+// bare returns a connection that closes without waiting, which one with TLS may not.
+func bare(socket net.Conn) net.Conn {
+	if secured, ok := socket.(*tls.Conn); ok {
+		return secured.NetConn()
+	}
+	return socket
 }

@@ -98,7 +98,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 
 func (s *Server) admit(ctx context.Context, c *Conn) (err error) {
 	defer context.AfterFunc(ctx, c.Close)()
-	defer s.lobby.leave(c.socket)
+	defer func() { s.lobby.leave(c.socket, err == nil) }()
 	defer survive(&err)
 	from := addressOf(c.socket.RemoteAddr())
 	if !s.expects(from) {
