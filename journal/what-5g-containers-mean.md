@@ -18,6 +18,10 @@ The gateway has no state, and nothing in a container says whether the same octet
 
 The last case is an offline count that comes in another request than its twin, when the grant has gone or beside another service's online count. `--online-group` closes it, for an operator who knows the network. By default it is open: `TestAnOfflineCountThatOutlastsItsGroupsGrantIsNotChargedAgain`.
 
+No fix can bill that case rightly, because two pasts send the same bytes. Update 1 reports 1 kB online and hands back its quota. The release reports 1 kB offline, for the same service.
+In one past the SMF counted one flow twice, and 1 kB was used. In the other, the policy made the service offline after update 1, and 2 kB were used. A container's times are optional, and nothing else says which octets it counts.
+The rules could at best refuse both, as they do while the grant is held. That needs each group that ever had a grant: one bit for the session would refuse its groups that are only ever offline, and a trace for each would last an hour, and crowd out those of requests.
+
 ## Telling the rules more, without new arguments
 
 The rules must know that a number is from a clock, that a zone was left out, and that an event's copy may be redated.

@@ -25,6 +25,9 @@ const (
 	countedOnline = "counted_online"
 )
 
+// OldRules is the reason for refusing an event that has a Stamp, under rules that could not know its copy.
+const OldRules = "old_rules"
+
 // reportWithin is the least time that is left for the report on a grant that was answered late.
 const reportWithin = 30 * time.Second
 
@@ -64,6 +67,9 @@ func shorten(reply *tariff.Credit, age time.Duration) {
 
 // reasonOf corrects a decline whose result would tell the peer to forget usage that may never have been charged.
 func (c *Call) reasonOf(ran *client.Answer) string {
+	if ran.Reason == badUnits && c.request.Stamp != 0 { // The gateway has checked the other entries.
+		return OldRules
+	}
 	if ran.Reason != "repeated" && ran.Reason != chargedBefore {
 		return ran.Reason
 	}
@@ -130,7 +136,7 @@ func (c *Call) addGrants(answer *Answer, reply *tariff.Credit) {
 			grant.Units, grant.Final = Amount(given.Units, e.unit), given.Final
 			grant.ValidFor = time.Duration(reply.ValidFor) * time.Second
 		}
-		if grant.Result == RatingFailed {
+		if grant.Result == RatingFailed || s.Surplus.Of(e.unit) > 0 {
 			answer.Blamed = append(answer.Blamed, i)
 		}
 		if s.Bare {

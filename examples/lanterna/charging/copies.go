@@ -58,7 +58,7 @@ func (x *exchange) chooseLife() (refusal *Answer) {
 		return nil
 	}
 	// The rules count the life from the request's date, which a fast clock puts in the future.
-	ahead := max(0, time.Unix(int64(x.Args.Made), 0).Sub(x.cluster.Now()))
+	ahead := max(0, time.Unix(int64(max(x.Args.Made, x.request.Stamp)), 0).Sub(x.cluster.Now()))
 	if x.life+ahead > longestLife+clockSlack {
 		x.warn("a request is dated too far ahead", fmt.Errorf("the network's clock is %v fast", ahead.Round(time.Second)))
 		return &Answer{Result: BadDate}

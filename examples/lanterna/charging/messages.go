@@ -36,6 +36,8 @@ type Request struct {
 	Services []Service
 	// Made is when the network made it, in Unix seconds, or 0 if it does not say.
 	Made uint32
+	// Stamp, if it is not 0, is another date that the previous release gives an event.
+	Stamp uint32
 	// Mark, if it is not 0, keeps a request from getting the answer of another that would otherwise make the same call.
 	Mark uint32
 	// Redated is set for a copy of an update that may have the time at which it was sent again, in place of the first one's.
@@ -64,6 +66,8 @@ type Service struct {
 	// Bare is set for units that have no result of their own, so that theirs is the whole request's.
 	Bare bool
 	Used Units
+	// Surplus is what a second count of the same traffic has beyond Used. It may have been in an earlier report, so it is refused.
+	Surplus Units
 	// Asks is set if more is requested. Requested may then be empty, which leaves the amount to the gateway.
 	Asks      bool
 	Requested Units

@@ -84,6 +84,10 @@ func (t *Terms) CallOf(r *Request) (_ *Call, refusal *Answer) {
 	if r.Kind != Event && len(c.Args.Services) > tariff.MaxServices {
 		c.condense()
 	}
+	if r.Stamp != 0 {
+		stamp := tariff.ServiceUse{Service: services[Events].name, Part: tariff.StampPart + uint64(r.Stamp)}
+		c.Args.Services = append(c.Args.Services, stamp)
+	}
 	if r.Mark != 0 { // A receipt answers only the same arguments, and the rules charge nothing by these.
 		c.Args.Former = append(c.Args.Former, r.Mark)
 	}

@@ -56,6 +56,17 @@ func (u *Units) AddAll(more Units) {
 	}
 }
 
+// Take subtracts as much of an amount as there is, and returns the rest of that.
+func (u *Units) Take(amount Units) (rest Units) {
+	for unit, n := range amount.amounts {
+		taken := min(n, u.amounts[unit])
+		if u.amounts[unit] -= taken; n > taken {
+			rest.Add(uint64(n-taken), Unit(unit))
+		}
+	}
+	return rest
+}
+
 // Sum stops at the largest int64, so that an absurd report stays absurd and does not wrap round.
 func Sum(a, b uint64) uint64 {
 	return min(min(a, math.MaxInt64)+min(b, math.MaxInt64), math.MaxInt64)

@@ -43,6 +43,22 @@ func TestOfflineUsageIsChargedUnlessItMayBeCountedOnlineToo(t *testing.T) {
 	s.paid(5, 0)
 }
 
+func TestAnOfflineCountAboveItsOnlineTwinIsChargedOrListed(t *testing.T) {
+	s := newSite(t, "v1", plenty)
+	entry := reportOf(1, countedBy("ONLINE", 7, 1000), countedBy("OFFLINE", 7, 9000))
+	session := s.post(nchf.Path, s.request(0, entry), "201 SUCCESS").session
+	s.paid(9, 0)
+	longer := reportOf(2, countedBy("ONLINE", 7, 1000), with(countedBy("OFFLINE", 7, 1000), object{"time": 9}))
+	update := s.post(session+"/update", s.request(1, longer, entry), "200 SUCCESS SUCCESS")
+	release := s.post(session+"/release", s.request(2, longer, entry), "400 CHARGING_FAILED")
+	for _, listed := range [][]nchf.Param{update.InvocationResult.Error.Invalid, release.Invalid} {
+		if fmt.Sprint(listed) != "[{/multipleUnitUsage/1 counted_online}]" {
+			t.Errorf("it listed %v", listed)
+		}
+	}
+	s.paid(13, 0)
+}
+
 func TestAnOfflineCountThatOutlastsItsGroupsGrantIsNotChargedAgain(t *testing.T) {
 	if known.Bug(t, "2 kB and 0 messages were charged, and not 1") {
 		return
@@ -83,9 +99,6 @@ func in(mcc string) object {
 }
 
 func TestAMoveThatIsOvertakenStillChangesTheZone(t *testing.T) {
-	if known.Bug(t, "a megabyte at home cost 95000") {
-		return
-	}
 	s := newSite(t, "v1", plenty)
 	update := s.post(nchf.Path, with(s.request(0), in("310")), "201").session + "/update"
 	s.post(update, with(s.request(2), in("")), "200")
@@ -93,6 +106,18 @@ func TestAMoveThatIsOvertakenStillChangesTheZone(t *testing.T) {
 	s.post(update, with(s.request(3, octets(1e6, 0)), in("")), "200 SUCCESS")
 	if cost := s.account().Spent; cost != 9750 {
 		t.Errorf("a megabyte at home cost %d", cost)
+	}
+}
+
+func TestAMoveThatALaterOneHasOvertakenChangesNothing(t *testing.T) {
+	s := newSite(t, "v1", plenty)
+	update := s.post(nchf.Path, with(s.request(0), in("310")), "201").session + "/update"
+	s.post(update, with(s.request(3), in("")), "200")
+	s.post(update, with(s.request(2), in("208")), "200")
+	s.post(update, with(s.request(1), in("001")), "200")
+	s.post(update, with(s.request(4, octets(1e6, 0)), in("")), "200 SUCCESS")
+	if cost := s.account().Spent; cost != 12500 {
+		t.Errorf("a megabyte in Europe cost %d", cost)
 	}
 }
 

@@ -3,8 +3,9 @@ package model
 import "slices"
 
 const (
-	offline = 3 << 32 // a part
-	interim = 5 << 32 // the first of such parts
+	offline = 3 << 32  // a part
+	interim = 5 << 32  // the first of such parts
+	stamps  = 16 << 32 // likewise
 
 	clocked, sameZone, movedZone = 2, 4, 8
 
@@ -33,6 +34,33 @@ func (e entry) ofService() entry {
 	return e
 }
 
+// withoutStamp takes off the entry that gives an event a second date. It also returns the event with that date, or nil.
+func withoutStamp(args *CreditControlArgs) (event, stamped *CreditControlArgs) {
+	n := len(args.Services)
+	if args.Kind != "event" || n < 2 {
+		return args, nil
+	}
+	last := args.Services[n-1]
+	if last.Used != 0 || last.Want != 0 || last.Part <= stamps || last.Part >= stamps+1<<32 {
+		return args, nil
+	}
+	event, stamped = new(*args), new(*args)
+	event.Services, stamped.Services, stamped.Made = args.Services[:n-1], args.Services[:n-1], int64(last.Part-stamps)
+	return event, stamped
+}
+
+// namesTheZoneLast reports whether no request that has overtaken this one can have named a zone.
+func (q *request) namesTheZoneLast() bool {
+	if q.Number >= q.session.Latest {
+		return true
+	}
+	later := slices.DeleteFunc(slices.Clone(q.a.recalled.pastRequests.traces), func(t trace) bool {
+		return t.Session != q.Session || t.Number <= q.Number || t.Number > q.session.Latest
+	})
+	hasLatest := slices.ContainsFunc(later, func(t trace) bool { return t.Number == q.session.Latest })
+	return hasLatest && !slices.ContainsFunc(later, func(t trace) bool { return !t.zoneless })
+}
+
 func isHashed(event *CreditControlArgs) bool {
 	first := event.Services[0]
 	return len(event.Former) > 0 && event.Former[0] != 0 && (first.Group != noGroup || first.Part == wholeGroup)
@@ -49,6 +77,8 @@ func (q *request) follow() (bits uint32) {
 			q.CreditControlArgs = &moved
 			q.entries, _ = q.command.entries(&moved) // which have been checked
 		}
+		return bits
+	case !q.namesTheZoneLast():
 		return bits
 	case hints(q.CreditControlArgs, movedZone):
 		return uint32(max(1, slices.Index(movedTo, q.Zone))) << ownBits

@@ -29,9 +29,10 @@ type past struct {
 
 type trace struct {
 	Event
-	unpaid bool   // only of an event
-	digest uint32 // only of a session's request
-	voided bool   // likewise: step 4 made one of its entries void
+	unpaid   bool   // only of an event
+	digest   uint32 // only of a session's request
+	voided   bool   // likewise: step 4 made one of its entries void
+	zoneless bool   // likewise: it had the hint sameZone
 }
 
 // A span includes both ends.

@@ -29,7 +29,8 @@ func traceOfEvent(e *PaidEvent, paid bool) trace {
 const unpaidMark = 0xD1B54A32D192ED03
 
 // chargeEvent pays for all of an event. If the account cannot, it refuses each entry and remembers that, which a declined command could not.
-func (a *account) chargeEvent(r *CreditRequest, demands []demand, grants []Grant) (paid bool, _ error) {
+// Unless stamped is nil, the event is known by that date too.
+func (a *account) chargeEvent(r, stamped *CreditRequest, demands []demand, grants []Grant) (paid bool, _ error) {
 	if err := firstRefusal(demands); err != nil {
 		return false, err
 	}
@@ -37,11 +38,17 @@ func (a *account) chargeEvent(r *CreditRequest, demands []demand, grants []Grant
 	if err := a.checkEventIsNew(r); err != nil {
 		return false, err
 	}
+	if stamped != nil {
+		if err := a.checkEventIsNew(stamped); err != nil {
+			return false, err
+		}
+	}
 	a.keepBacklog(r)
 	e := PaidEvent{r.Session, r.Number, a.dateOf(r), r.Made == 0}
 	if err := a.payForAll(demands, grants); err != nil {
 		refuse(demands, err)
 		a.traceEvent(traceOfEvent(&e, false))
+		a.traceStamp(stamped, false)
 		return false, nil
 	}
 	place := len(a.Events)
@@ -53,7 +60,16 @@ func (a *account) chargeEvent(r *CreditRequest, demands []demand, grants []Grant
 		a.traceEvent(traceOfEvent(&a.Events[0], true))
 		a.Events = a.Events[1:]
 	}
+	a.traceStamp(stamped, true)
 	return true, nil
+}
+
+// traceStamp remembers an event's second date, if it has one. That comes last, so a backlog which either date opens knows both.
+func (a *account) traceStamp(stamped *CreditRequest, paid bool) {
+	if stamped != nil {
+		a.keepBacklog(stamped)
+		a.traceEvent(traceOfEvent(&PaidEvent{Session: stamped.Session, Number: stamped.Number, At: stamped.Made}, paid))
+	}
 }
 
 // checkEventIsNew returns why an event must not be charged, if it has run before or may have.

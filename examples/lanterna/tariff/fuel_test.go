@@ -102,7 +102,9 @@ func TestTheCostliestRequestRunsDuringABacklog(t *testing.T) {
 
 // The request also finds a full backlog, converts the record, comes under a new name, and is looked for among all the notes.
 func TestTheCostliestRequestRunsWithEveryBurdenAtOnce(t *testing.T) {
-	for name, r := range map[string]tariff.CreditRequest{"whole": costliest.request(), "usage alone": recountedUsage()} {
+	moved := costliest.request()
+	moved.Number, moved.Services[tariff.MaxServices-1] = 1<<31+65, tariff.ServiceUse{Service: "data", Part: uint64(tariff.MovedZone) << 32}
+	for name, r := range map[string]tariff.CreditRequest{"whole": costliest.request(), "usage alone": recountedUsage(), "overtaken": moved} {
 		book := sdktest.Start(t, "../v4")
 		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
 		costliest.buyBundles(book)

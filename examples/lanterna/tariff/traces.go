@@ -9,6 +9,8 @@ type trace struct {
 	At      uint32 // its date, or if it had none, when it ran
 	Undated bool
 	Verdict verdict
+	// Zoneless is set for a request that had the hint SameZone.
+	Zoneless bool
 }
 
 // A verdict says what became of the entries of a session's request. It is 0 in an event's trace, and in one from release 1.5.0 or before.
@@ -18,6 +20,9 @@ const (
 	allCharged  verdict = 2
 	someRefused verdict = 4
 )
+
+// zoneless is the bit for Zoneless, in the byte of the verdict.
+const zoneless = 8
 
 // traces are stored as bytes: each one's fields in order, and little-endian. Every command on a busy account loads and stores
 // hundreds, and bytes are only copied, where the host would unpack and pack each number of a list.
@@ -34,7 +39,7 @@ func (l traces) name() uint64 { return binary.LittleEndian.Uint64(l) }
 func (l traces) date() uint32 { return binary.LittleEndian.Uint32(l[12:16]) }
 
 func (l traces) first() trace {
-	return trace{l.name(), binary.LittleEndian.Uint32(l[8:12]), l.date(), l[16]&1 != 0, verdict(l[16] &^ 1)}
+	return trace{l.name(), binary.LittleEndian.Uint32(l[8:12]), l.date(), l[16]&1 != 0, verdict(l[16]) & (allCharged | someRefused), l[16]&zoneless != 0}
 }
 
 // from skips to the first trace whose name is this one, apart from some bits. Four at a step take half the fuel.
@@ -51,6 +56,8 @@ func (l traces) from(name, ignored uint64) traces {
 
 // judgeLast gives the last trace its verdict, which shares a byte with Undated.
 func (l traces) judgeLast(v verdict) { l[len(l)-1] |= byte(v) }
+
+func (l traces) markLastZoneless() { l[len(l)-1] |= zoneless }
 
 func (l traces) with(t trace) traces {
 	l = binary.LittleEndian.AppendUint64(l, t.Name)

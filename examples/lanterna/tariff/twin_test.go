@@ -92,6 +92,9 @@ func (w *twin) anyCall() model.Args {
 		Service: oneOf(w, "voice", "data"), Used: oneOf[int64](w, 0, 500), Want: 100, Part: oneOf[uint64](w, 0, 0, 1, 1<<32),
 		Others: oneOf(w, nil, []model.OtherUse{{Service: "data", Used: 1500}, {Service: "voice", Used: 9}}),
 	}}
+	if w.random.IntN(4) == 0 { // an event's second date
+		use = append(use, model.ServiceUse{Part: 16<<32 + uint64(w.book.Now().Unix()+oneOf[int64](w, -4000, 0, 600))})
+	}
 	return oneOf[model.Args](w,
 		&model.OpenArgs{Account: name()},
 		&model.AccountArgs{Account: name()},

@@ -78,11 +78,12 @@ var refusals = [...]Problem{
 
 // ownFaults explains the reasons for Unable that lie in the request.
 var ownFaults = map[string]string{
-	"id_reused":      "another request has run with this number or charging identifier",
-	"number_reused":  "another request has run with this number",
-	"too_late":       "it came too late to be told from a copy",
-	"bad_services":   "it reports on too many rating groups: send it in parts, under new numbers",
-	charging.NoFirst: "it is marked as a copy, and nothing shows whether the first has run",
+	"id_reused":       "another request has run with this number or charging identifier",
+	"number_reused":   "another request has run with this number",
+	"too_late":        "it came too late to be told from a copy",
+	"bad_services":    "it reports on too many rating groups: send it in parts, under new numbers",
+	charging.NoFirst:  "it is marked as a copy, and nothing shows whether the first has run",
+	charging.OldRules: "its steady time is over two minutes from its own, and the active rules could not know its copy: upgrade them",
 }
 
 const saidBefore = "said_before: this one charged nothing, because a request like it has run, and no identifier shows whether it is a copy. " +
@@ -132,8 +133,12 @@ func (r *Request) ProblemOf(a *charging.Answer) *Problem {
 func (r *Request) unrated(a *charging.Answer) *Problem {
 	var invalid []Param
 	for _, i := range a.Blamed {
-		if entry, found := r.entryOf(i); found && (r.Kind != charging.Termination || !r.Services[i].Used.IsZero()) {
-			invalid = append(invalid, Param{pointerTo(entry), a.Grants[i].Reason})
+		s, reason := &r.Services[i], a.Grants[i].Reason
+		if a.Grants[i].Result != charging.RatingFailed { // It is blamed only for its surplus.
+			reason = "counted_online"
+		}
+		if entry, found := r.entryOf(i); found && (r.Kind != charging.Termination || !s.Used.IsZero() || !s.Surplus.IsZero()) {
+			invalid = append(invalid, Param{pointerTo(entry), reason})
 		}
 	}
 	if invalid == nil {

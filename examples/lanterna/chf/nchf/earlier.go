@@ -9,9 +9,13 @@ import (
 	"example.com/rulebook/examples/lanterna/tariff"
 )
 
+// isFarFrom reports whether a gateway of release 1.5.0 dates the request by its own time, and not by this steady one.
+func (r *Request) isFarFrom(steady time.Time) bool { return r.stamp.Sub(steady).Abs() > 2*time.Minute }
+
 // asIn150 returns the request as a gateway of release 1.5.0 read it. While gateways are replaced, its first copy may have run there.
 func (r *Request) asIn150() *charging.Request {
 	old := r.Request
+	old.Stamp = 0
 	old.Services = slices.Clone(r.Services[:len(r.entries)])
 	for i, e := range r.entries {
 		s := &old.Services[i]
@@ -31,7 +35,7 @@ func (r *Request) asIn150() *charging.Request {
 		}
 		old.Made = uint32(steady.Unix())
 	}
-	if r.Made > 0 && r.stamp.Sub(steady).Abs() > 2*time.Minute {
+	if r.Made > 0 && r.isFarFrom(steady) {
 		old.Made, old.Unsteady, old.Redated = uint32(r.stamp.Unix()), numbered, numbered && r.resent
 	}
 	return &old

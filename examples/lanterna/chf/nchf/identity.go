@@ -129,6 +129,9 @@ func (r *Request) dateSteadily(b *body) bool {
 		return false
 	}
 	r.Made = uint32(min(latest.Unix(), math.MaxUint32))
+	if r.Kind == charging.Event && r.isFarFrom(latest) {
+		r.Stamp = uint32(r.stamp.Unix())
+	}
 	return true
 }
 

@@ -18,6 +18,7 @@ import (
 // An SMF may count one flow twice, online against its quota and offline beside that, and report both counts. So an offline container is:
 //
 //  1. Left out, if the request has an online one for its service, or the operator has said that its rating group is all counted online.
+//     What it counts beyond that online one is charged in a create or an event. In any other request, it is refused.
 //  2. Charged, if the request's online containers of that group are for other services.
 //  3. Otherwise left to the rules, which refuse it if the session has a grant for the group.
 //
@@ -77,6 +78,7 @@ type (
 type counted struct {
 	service  uint32
 	labelled bool // the container says that it is online
+	units    charging.Units
 }
 
 // A tally is an offline container.
@@ -122,7 +124,7 @@ func (l *containers) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 		l.online.AddAll(units)
 		l.handsBack = l.handsBack || c.Triggers.immediate || !c.Triggers.deferred
 		if c.Method != "" || units != (charging.Units{}) {
-			l.services = append(l.services, counted{c.Service, c.Method != ""})
+			l.services = append(l.services, counted{c.Service, c.Method != "", units})
 		}
 		return nil
 	})
@@ -179,13 +181,26 @@ func (e *entry) interimPart() uint64 {
 
 // onlineCounts are the services of one rating group that a request has online containers for.
 type onlineCounts struct {
-	services map[uint32]bool
+	services map[uint32]charging.Units // what no offline container has matched yet
+	all      charging.Units            // likewise
 	// A container that says it is online overlaps all that name no service, and all others if it names none itself.
 	labelled, whole bool
 }
 
-func (o *onlineCounts) has(service uint32) bool {
-	return o.services[service] || o.whole || o.labelled && service == 0
+// match reports whether an offline container has an online twin, and returns what it counts beyond that.
+func (o *onlineCounts) match(c tally) (surplus charging.Units, found bool) {
+	if o == nil {
+		return surplus, false
+	}
+	if o.whole || o.labelled && c.service == 0 {
+		return o.all.Take(c.units), true
+	}
+	left, found := o.services[c.service]
+	if found {
+		surplus = left.Take(c.units)
+		o.services[c.service] = left
+	}
+	return surplus, found
 }
 
 // online returns those of each group that has any, or nil if no container is offline.
@@ -198,10 +213,13 @@ func (l entries) online() map[uint32]*onlineCounts {
 		for _, c := range e.Used.services {
 			o := groups[*e.Group]
 			if o == nil {
-				o = &onlineCounts{services: map[uint32]bool{}}
+				o = &onlineCounts{services: map[uint32]charging.Units{}}
 				groups[*e.Group] = o
 			}
-			o.services[c.service], o.labelled, o.whole = true, o.labelled || c.labelled, o.whole || c.labelled && c.service == 0
+			sum := o.services[c.service]
+			sum.AddAll(c.units)
+			o.all.AddAll(c.units)
+			o.services[c.service], o.labelled, o.whole = sum, o.labelled || c.labelled, o.whole || c.labelled && c.service == 0
 		}
 	}
 	return groups
@@ -243,13 +261,19 @@ func (r *Request) readEntries(b *body, options *Options) *Problem {
 // addOffline adds what is to be charged of an entry's offline containers.
 func (r *Request) addOffline(i int, online *onlineCounts) {
 	var used charging.Units
+	s, first := &r.Services[i], r.Kind == charging.Initial || r.Kind == charging.Event
 	for _, c := range r.entries[i].Used.offline {
-		if online == nil || !online.has(c.service) {
+		switch surplus, twin := online.match(c); {
+		case !twin:
 			used.AddAll(c.units)
+		case first:
+			used.AddAll(surplus)
+		default:
+			s.Surplus.AddAll(surplus)
 		}
 	}
-	switch s := &r.Services[i]; {
-	case online != nil || r.Kind == charging.Initial || r.Kind == charging.Event:
+	switch {
+	case online != nil || first:
 		s.Used.AddAll(used)
 	case s.Asks:
 		r.Services, r.askers = append(r.Services, charging.Service{Group: s.Group, Part: tariff.OfflinePart, Used: used}), append(r.askers, i)
