@@ -39,7 +39,9 @@ func (l traces) name() uint64 { return binary.LittleEndian.Uint64(l) }
 func (l traces) date() uint32 { return binary.LittleEndian.Uint32(l[12:16]) }
 
 func (l traces) first() trace {
-	return trace{l.name(), binary.LittleEndian.Uint32(l[8:12]), l.date(), l[16]&1 != 0, verdict(l[16]) & (allCharged | someRefused), l[16]&zoneless != 0}
+	flags := l[16]
+	judged := verdict(flags) & (allCharged | someRefused)
+	return trace{l.name(), binary.LittleEndian.Uint32(l[8:12]), l.date(), flags&1 != 0, judged, flags&zoneless != 0}
 }
 
 // from skips to the first trace whose name is this one, apart from some bits. Four at a step take half the fuel.
