@@ -19,10 +19,17 @@ The evidence is its note, its cluster file, or the list that any peer with a vot
 Leaders need it as much as candidates: in `NO_19_ACKS` a leader from before the change proves two old disks with no election.
 
 **A list cannot always be dated against a log.** A roll without the newest voter is from before its promotion, or after its removal. The executed state settles that, and so does any later list.
-A list of a higher era may be from an abandoned history. It counts only with an operator's orders, which a note has and a copied cluster file lacks. An override sets the note back, since the released state has the last word.
+A list of a higher era may be from an abandoned history. It counts all the same, since [asking for an operator's orders lost an answer](bugs/old-disks-ignored-a-cluster-file-of-a-later-history.md). An override sets the note back, since the released state has the last word.
 
 **What no replica can know.** If every note has gone back with its disk, and no later voter is in reach, each replica holds the same bytes as after a plain power cut before the change, and must serve.
 So that case stays a condition of the guarantee. When the two sides meet, the second ledger halts, on proof that nobody can forge: a signed promotion of a member that it never admitted.
+
+**An independent check (a model) of that proof.** It holds where the earlier voters get no packet from any replica with a sign: the two runs then differ in no byte that they can read.
+It shows only that they cannot know, and so rests on our choice to recover from a power cut with no operator. The conditions of guarantees 28 and 40 did not match it, in two ways, and both lost an answer on the real programs.
+
+- The voters that the old disks had excused need not return, so their notes count for nothing. Three old disks of five answered 101 for a balance of 1,100, while the other two, which had notes, were down.
+  Rule 19 says so, and the proof covers it, but the guarantees spoke of all the voters. Their words were narrowed.
+- A current cluster file was no sign if an override had come between. The proof does not cover that, since the bytes differ, so the code was mended.
 
 **Wrong guesses.**
 

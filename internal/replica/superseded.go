@@ -40,8 +40,8 @@ func (r *voting) reachesLaterLog() bool {
 }
 
 // lacksChangeIn reports whether a list has settled a change of voters that the log does not hold.
-// An override may have lost the changes of an earlier history, and a later history may have been abandoned. So the first count
-// for nothing, and the second only with an operator's orders, which a cluster file that was merely copied does not bring.
+// An override may have lost the changes of an earlier history, so those count for nothing. Those of a later history do count, although
+// it may have been abandoned: the log cannot tell, and a needless wait is the lesser harm.
 func (r *voting) lacksChangeIn(l voters.List) bool {
 	era := uint64(consensus.EraOf(r.raft.Position(r.raft.Last()).Term))
 	if l.Era < era || r.hasExecuted(l) || r.knowsOfLaterThan(l) {
@@ -49,8 +49,7 @@ func (r *voting) lacksChangeIn(l voters.List) bool {
 	}
 	counted := r.raft.Voters()
 	for i, m := range l.Members {
-		differs := m.Stage == voters.Voter && !counted.Has(i+1) || m.Stage == voters.Removed && counted.Has(i+1)
-		if differs && (l.Era == era || slices.ContainsFunc(l.Orders, func(o voters.Order) bool { return o.Name == m.Name })) {
+		if m.Stage == voters.Voter && !counted.Has(i+1) || m.Stage == voters.Removed && counted.Has(i+1) {
 			return true
 		}
 	}
