@@ -28,7 +28,7 @@ const (
 	noRight, noColumn             = "42501", "42703"
 	tableExists, functionExists   = "42P07", "42723"
 	typeExists, hasDependents     = "42710", "2BP01"
-	untranslatable                = "22P05"
+	untranslatable, badColumns    = "22P05", "42P10"
 	noSchema, lockTaken, deadlock = "3F000", "55P03", "40P01"
 )
 
@@ -58,7 +58,7 @@ func isLasting(err error, worked bool) bool {
 	_, misfit := errors.AsType[unfit](err)
 	_, away := errors.AsType[*pgconn.ConnectError](err) // which joins the errors of all tries, with and without TLS
 	return refused || halted && !halt.Damaged() || flawed && flaw.Kind == archive.Unsigned ||
-		!worked && !away && (misfit || isAmong(setUpClasses, err))
+		!worked && !away && (misfit || isAmong(setUpClasses, err) && codeOf(err) != badColumns)
 }
 
 // explain adds all that PostgreSQL says of an error of the writer's, and what to do about it.
@@ -77,6 +77,9 @@ func explain(err error) error {
 	case noRight, noSchema:
 		return fmt.Errorf("%w\nThat transaction changed nothing. The mirror's role needs CREATE on its schema and TEMPORARY on the database, "+
 			"and must own the mirror's tables", err)
+	case badColumns:
+		return fmt.Errorf("%w\nA publication of some columns or rows may forbid that. "+
+			"The mirror goes on once that publishes whole tables, or has publish = 'insert'", err)
 	case tableExists, functionExists, typeExists:
 		return fmt.Errorf("%w\nThat is not the mirror's, and its transaction changed nothing. "+
 			"Rename it, or give the mirror a database or a schema of its own", err)
