@@ -12,6 +12,7 @@ import (
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/command"
+	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/lifecycle"
 	"example.com/rulebook/internal/size"
 )
@@ -227,7 +228,7 @@ func (f *follower) cutBatch() (b *batch, err error) {
 		to.history, to.era = f.state.History, to.era+1
 	}
 	f.inHand.Store(0)
-	if f.censusCause == "" && f.cut.miscounts(b.catalog) {
+	if f.censusCause == "" && f.cut.miscounts(m) {
 		f.censusCause = causeRecount
 	}
 	if f.rows = nil; f.censusCause != "" {
@@ -248,11 +249,17 @@ func completeBefore(m *machine.Machine) time.Time {
 	const mostScans = 200 // The hints may be too early until they have been scanned, which is safe.
 	for i := 0; i < mostScans && m.Scan(machine.Scan{Now: m.Time(), Most: math.MaxInt}).More; i++ {
 	}
-	first := min(m.Time(), m.Contents().Earliest)
-	if g := m.Catalog().Migration; g != nil {
+	c, contents := m.Catalog(), m.Contents()
+	first := min(m.Time(), contents.Earliest)
+	for _, w := range contents.Waiting { // Earliest goes by the last version that has such a timer.
+		if version := c.FirstToRun(entry.Timer{ID: w.ID, After: w.After}); version <= c.Active().Number {
+			first = min(first, c.Versions[version-1].ActivatedAt)
+		}
+	}
+	if g := c.Migration; g != nil {
 		first = min(first, g.StartedAt)
 	}
-	if s := m.Catalog().Schedule; s.Pending() { // It may yet take effect at its set time.
+	if s := c.Schedule; s.Pending() { // It may yet take effect at its set time.
 		first = min(first, s.At)
 	}
 	return timeOf(first)

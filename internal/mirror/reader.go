@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"math"
 	"math/big"
 	"slices"
 	"strconv"
@@ -65,13 +64,14 @@ func firstVersionFor(c *lifecycle.Catalog, layout uint32) uint32 {
 
 // countingVersion returns the version that counts an entry: the one under which its next step fell due, or else the active one.
 // So an upgrade that overtakes some steps reaches the entry only after them, and its rows come in the order of their times.
+// A timer that no version is left to run holds nothing up, since nothing wakes its entry.
 func countingVersion(c *lifecycle.Catalog, e *entry.Entry, layout uint32) uint32 {
 	version := c.Active().Number
 	if c.AwaitsPass(layout) {
 		version = c.PassStart().Version
 	}
-	if _, at, found := c.NextTimer(e, lifecycle.Instant{Version: version - 1, Time: math.MaxInt64}); found {
-		version = at.Version
+	for _, t := range e.Timers {
+		version = min(version, c.FirstToRun(t))
 	}
 	return max(version, firstVersionFor(c, layout))
 }

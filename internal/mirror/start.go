@@ -12,7 +12,7 @@ import (
 
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine/lifecycle"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -36,8 +36,11 @@ type position struct {
 
 // miscounts reports whether the database's sums may have an entry that is counted by another version than countingVersion gives.
 // Release 1.5.0 counted one by the active version even while it had earlier steps to run.
-func (p *position) miscounts(c *lifecycle.Catalog) bool {
-	return p.former && p.recounted > 1 && int(p.recounted) <= len(c.Versions) && p.completeBefore.Before(timeOf(c.Versions[p.recounted-1].ActivatedAt))
+// If it had not finished a recount, it may have booked such steps without the recount that follows them here.
+func (p *position) miscounts(m *machine.Machine) bool {
+	active := m.Catalog().Active()
+	return p.former && active.Number > 1 &&
+		(p.recounted < active.Number || earliest(p.completeBefore, completeBefore(m)).Before(timeOf(active.ActivatedAt)))
 }
 
 // A line is one history of one cluster.

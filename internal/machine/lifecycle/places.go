@@ -63,6 +63,15 @@ func (c *Catalog) NextTimer(e *entry.Entry, until Instant) (next entry.Timer, fi
 	return next, first, found
 }
 
+// FirstToRun returns the first version that has a timer, from the timer's place on. If there is none, that is one yet to come.
+func (c *Catalog) FirstToRun(t entry.Timer) uint32 {
+	version := c.placeOf(t).Version
+	for int(version) <= len(c.Versions) && !c.HasTimer(version, t.ID) {
+		version++
+	}
+	return version
+}
+
 // TimerCode returns the version whose code runs a timer that has its place under a version.
 // A repair that came during a migration cannot read an entry in the old layout.
 func (c *Catalog) TimerCode(id uint8, place uint32, oldLayout bool) uint32 {
