@@ -256,5 +256,6 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The last check of release 1.4.0](promises-of-release-1.4.0.md): seven voters, true power cuts, and what was not checked.
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What the fixes of release 1.4.0 cost](the-cost-of-level-5.md): no capacity that three pairs of runs can show.
+- [What the fixes of level 7 cost](the-cost-of-level-7.md): nothing that three pairs of runs can show.
 - [What the fixes of level 6 cost](the-cost-of-level-6.md): nothing that three pairs of runs can show.
 - [Pools of cover](pools-of-cover.md): what must hold of Diameter grants, a search for histories that break it, and a mechanism that was later replaced by one quota for each name.

@@ -1390,3 +1390,16 @@ The 5G gateway now [refuses the repeat of a request that has no name](the-5g-gat
 The script that records level 6 filled a quota by calling until one call failed, each with a timeout of a second. On a full machine a call was ordered after that deadline, and rightly refused, so the loop ended early.
 The script was wrong to hold the cluster to a second. It now repeats a late call under its key, and ends only at the quota's refusal, which both of its loops must now see. The recorded fixtures have not changed.
 **Review:** the test was wrong, but our first mend was weaker, since it repeated a call after any error. It now repeats only one that is late, as the reviewer asked.
+
+## Tests that changed with the first fixes for release 1.6.0
+
+Each set was checked by an independent test of its fixes (a model that wrote none of them).
+
+| Area | Verdict |
+|---|---|
+| Level 7, archives and the mends for slow disks | `forged_test.go` had lost the only check of when signatures begin, which `TestArchivesAreSignedFromTheRaiseThatReachesTheirLevel` restores. `bearsOut` excuses one more alarm, and only while the host's own syncs are slow. The two tests of a dead voter's ceiling follow the new 30 s, on both sides. The rest are as strict |
+| The generated clients | The drivers no longer lost the answer of a write with no key. That is restored, and added for Java |
+| Lanterna | As strict or stricter. `condense_test.go` had relied on the recount that was the bug |
+| Voters and overrides | As strict. Five scripts that lose an archived command on purpose now say `--force` |
+
+Nobody has checked two later changes: `TestAKillInMidWriteLeavesNoDoubt` copies a live folder again if a file vanishes meanwhile, and `TestAReplicaThatMissedAPlanShowsTheLatest` dates its plans now, since plans expire.

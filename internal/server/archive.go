@@ -40,7 +40,8 @@ func (s *service) mayArchive(c *conn) *api.Refusal {
 	if catalog == nil || level == 0 || level >= catalog.Level {
 		return nil
 	}
-	if catalog.Level == int(release.SignedArchives) && c.archiver.began.Load() { // Release 1.5.0 says 5 until it has a signed snapshot, and then needs the log first.
+	// Release 1.5.0 says 5 until it has a signed snapshot, and may need the log first. Only a ledger that was raised can have an archiver of 1.4.0.
+	if catalog.Level == int(release.SignedArchives) && (c.archiver.began.Load() || catalog.SignedFrom().Index == 0) {
 		return nil
 	}
 	return refuse(protocol.WrongLevel, "the cluster is at format level %d, and this archiver supports only level %d. Run rulebook %s there",

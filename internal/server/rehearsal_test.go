@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/server/servertest"
@@ -12,8 +13,9 @@ import (
 // A replica that was away has missed a plan, and must not pass off the one before as the latest.
 func TestAReplicaThatMissedAPlanShowsTheLatest(t *testing.T) {
 	cluster := servertest.Start(t, true, "a", "b", "c")
+	began := time.Now()
 	post := func(index int) {
-		plan := fmt.Sprintf(`{"index": %d, "time": "2001-01-01T00:00:0%[1]dZ"}`, index)
+		plan := fmt.Sprintf(`{"index": %d, "time": %q}`, index, began.Add(time.Duration(index)*time.Second).Format(time.RFC3339))
 		_, err := api.NewRulebookClient(dial(t, cluster, "operator")).PostPlan(t.Context(), &api.Plan{Json: plan})
 		must(t, err)
 	}

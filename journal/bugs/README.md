@@ -8,8 +8,11 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A deferred 5G report freed a grant that was still in use](5g-deferred-report-frees-its-grant.md)
 - [A deferred report of one UPF spent another's grant](5g-deferred-report-spends-another-upfs-grant.md)
 - [An unmarked copy of a 5G event, with a later time, was charged again after five minutes](5g-event-is-charged-again-after-five-minutes.md)
+- [After a rollback, a 5G event was charged once by each release's gateway](5g-event-is-charged-twice-across-releases.md)
 - [Small malformed requests took the 5G gateway to gigabytes](5g-gateway-keeps-malformed-requests.md)
 - [The 5G gateway never registered again with an NRF that takes heartbeats for a forgotten profile](5g-gateway-stays-forgotten-by-its-nrf.md)
+- [An offline count far above its online twin was dropped with a success](5g-offline-surplus-is-dropped-in-silence.md)
+- [A 5G session stayed in its old zone if the update that moved it was overtaken](5g-overtaken-move-is-lost.md)
 - [A 5G session went back to the zone of its create](5g-session-goes-back-to-its-first-zone.md)
 - [Traffic that an SMF counted online and offline was charged twice](5g-traffic-counted-twice-is-charged-twice.md)
 - [A check that could not be made counted as passed](a-check-that-could-not-be-made-passed.md)
@@ -281,6 +284,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An import took a row of totals for an account, and misread quotes and apostrophes](import-takes-rows-that-are-meant-otherwise.md)
 - [An import took the second row of a key whose first row was malformed](import-takes-the-second-row-of-a-key.md)
 - [The mirror gave an imported total for any time since 1970](imported-totals-reach-back-to-1970.md)
+- [The Java client could not use a proxy that routes by name](java-client-hides-the-name-from-a-proxy.md)
 - [The Java client invented a zero for a required argument](java-client-invents-zeros.md)
 - [The Java client opened no new connection after a balancer failed over](java-client-keeps-a-dead-pool.md)
 - [After hundreds of jobs with long arguments, `rulebook job` failed for good](job-command-fails-for-good-after-hundreds-of-jobs.md)
@@ -431,6 +435,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One observer with too small a disk kept every new observer beneath it from serving](observers-wait-beneath-a-barren-parent.md)
 - [A cluster that began below level 3 let an observer's key call anything, for as long as nobody set a list](old-cluster-lets-observers-call-anything.md)
 - [Old disks from before a cluster grew served by themselves, and lost an answered write](old-disks-from-before-growth-lost-a-write.md)
+- [Old disks ignored a current cluster file if an override had come between](old-disks-ignored-a-cluster-file-of-a-later-history.md)
 - [A change of voters does not reach a caller's folder, nor the wait of release 1.0.0](old-files-miss-new-voters.md)
 - [One caller rolled back a sound version, with calls that every version fails](old-flaw-in-a-row-rolls-back-a-sound-version.md)
 - [One caller rolled back a sound version, with an old flaw on a row that only the new rules make](old-flaw-on-a-new-row-rolls-back-a-sound-version.md)
@@ -693,6 +698,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`status` promised recovery from a power cut by what one voter could reach](status-promises-a-power-cut-from-one-voters-view.md)
 - [`status` counted on a witness that had been deleted](status-promises-a-restart-after-the-witness-is-gone.md)
 - [After an override had lost the first removal, commands kept the lost list of voters](status-wait-misses-a-voter-after-a-lost-removal.md)
+- [A steady pipeline was refused, and a copy in a long one still ran twice](steady-pipeline-is-refused.md)
 - [The manual had readers drop a step that ran again with another result](step-that-runs-again-differently-is-dropped-as-a-copy.md)
 - [A job's steps went to another partition than their keys' calls](steps-of-a-job-go-to-another-partition.md)
 - [A stop waited for every module that was queued for the compiler](stop-waits-for-the-compiler.md)
@@ -702,6 +708,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [One jump of the store's clock made an archive lose its past](store-clock-jump-prunes-archive.md)
 - [A write that was answered ok could leave a record that nothing could read, convert or delete](stored-record-can-never-be-read.md)
 - [A stored request got `too_late`, and an undated copy was charged again](stored-request-gets-too-late.md)
+- [A stranger with many addresses cut off its neighbours' handshakes](stranger-with-many-addresses-cuts-off-handshakes.md)
 - [A stranger made a replica take several times its budget, in unfinished handshakes](strangers-handshakes-escape-the-budget.md)
 - [A stranger with no credentials kept voters at different sites from connecting](strangers-keep-voters-apart.md)
 - [A host with no certificate could keep every peer from connecting to the 5G gateway](strangers-shut-out-the-5g-gateways-peers.md)
@@ -728,9 +735,11 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The mirror kept a payment that an override had lost](the-mirror-kept-a-payment-that-an-override-lost.md)
 - [The mirror made thousands of partitions](the-mirror-made-thousands-of-partitions.md)
 - [The mirror misbooked steps that an upgrade overtook](the-mirror-misbooked-overtaken-steps.md)
+- [The mirror missed a recount that 1.5.0 left unfinished](the-mirror-missed-a-recount-that-1.5.0-left-unfinished.md)
 - [The mirror skipped sound log when its database went back](the-mirror-skipped-sound-log-after-going-back.md)
 - [The mirror stopped when its database got a publication](the-mirror-stopped-at-a-publication.md)
 - [The mirror took gigabytes for calls of many keys](the-mirror-took-gigabytes-for-wide-calls.md)
+- [The mirror waited for a timer that no version had](the-mirror-waited-for-a-timer-that-no-version-had.md)
 - [The mirror wrote to two servers in a failover](the-mirror-wrote-to-two-servers.md)
 - [The mirror's password was printed if it had an @](the-mirrors-password-was-printed.md)
 - [The race detector crashed in a test of the client](the-race-detector-crashes-in-a-bubble.md)
