@@ -22,6 +22,7 @@ A grant of Lanterna's fixes its price, and its total rounds, so both would look 
 We had guessed that this would be enough. On the test with 192 subscribers, of whom 30% have low balances, it put 35 keys in doubt, where there had been 2. Nearly all had run dry, so the other course paid for usage that the real one had booked as `overrun`.
 One would have waited for 1,894,450 because of 85. So a fall also passes if some field of the real entry has grown by that amount, which a payout never does. That left 4 in doubt. The two new ones had been granted fewer units, which is another service.
 That test of fields is a heuristic. Rules that keep no note of what went unpaid get a doubt.
+Rules that count what a card has paid [get none, wrongly](bugs/replay-takes-a-payment-by-card-for-a-shortfall.md).
 
 Doubt spreads by the same means: the call runs again with the real entries of the keys in doubt, and any key whose bytes then differ is in doubt too. That needs no totals, so it follows a voucher.
 Where the rules have no total yet, each numeric field stands in for one. Doubting every key that such rules touched twice would have made the usual advice, to add the total with the fix, useless.

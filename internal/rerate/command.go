@@ -97,7 +97,7 @@ func (k *worker) follow(e *event) error {
 	}
 	err = cmp.Or(err, k.traceEvent(runs && e.ok() && receipt.Outcome == machine.OK))
 	if refund != nil {
-		k.notePaid(account, refund)
+		err = cmp.Or(err, k.notePaid(account, refund))
 	}
 	for i := range k.slots {
 		if s := &k.slots[i]; s.shard != nil {

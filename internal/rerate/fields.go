@@ -14,17 +14,35 @@ import (
 // This file looks at an entry's numbers where no total can tell.
 
 // booksShortfall reports whether some field of the real entry has grown by an amount more than the other's did, in the total's unit or a finer one.
+// A field in which they differed before holds the money itself, and is no note of what went unpaid.
 func (g *gauge) booksShortfall(from, to pair, amount *big.Int) bool {
 	grown, otherGrown := g.fieldGaps(pair{to.actual, from.actual}), g.fieldGaps(pair{to.would, from.would})
+	before := g.fieldGaps(from)
 	one, ten, wanted := big.NewRat(1, 1), big.NewRat(10, 1), new(big.Rat).SetInt(amount)
 	for field, by := range grown {
-		if by.Sign() <= 0 || otherGrown[field] == nil {
+		if by.Sign() <= 0 || otherGrown[field] == nil || before[field] != nil && before[field].Sign() != 0 {
 			continue
 		}
 		for more := by.Sub(by, otherGrown[field]); more.Cmp(one) >= 0; more.Quo(more, ten) {
 			if off := new(big.Rat).Sub(more, wanted); off.Abs(off).Cmp(one) < 0 { // The total may round.
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// closesGap reports whether a refund of some amount credits a field in which the courses differ by at least as much.
+// If not, the gap lies elsewhere, as in a deposit, and what becomes of the refund says nothing of it.
+func (g *gauge) closesGap(p pair, refunded table.Record, amount *big.Int) bool {
+	gaps := g.fieldGaps(p)
+	for field, by := range g.fieldGaps(pair{refunded, p.actual}) {
+		if by.Sign() == 0 || gaps[field] == nil {
+			continue
+		}
+		unit := new(big.Rat).Quo(by, new(big.Rat).SetInt(amount))
+		if over := by.Sub(by, gaps[field]); over.Quo(over, unit).Cmp(big.NewRat(1, 1)) < 0 { // The total may round.
+			return true
 		}
 	}
 	return false

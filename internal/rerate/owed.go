@@ -134,12 +134,18 @@ func (g *gauge) traceSteps(st *state, from, to pair, until lifecycle.Instant, in
 	if c := g.course.catalogs[real]; c.Converting() && (c.AwaitsPass(from.would.Layout) || c.AwaitsPass(from.actual.Layout)) {
 		from = g.settled(from, lifecycle.Instant{}) // A conversion may change a total's unit.
 	}
-	if from.alike() && to.alike() || same(from.would, to.would) && same(from.actual, to.actual) {
+	if same(from.would, to.would) && same(from.actual, to.actual) {
+		return
+	}
+	turns := g.turns(from, to, until)
+	if turns == nil && from.alike() && to.alike() {
 		return
 	}
 	cause := func() string { return fmt.Sprintf("by index %d, its timers or a job", index) }
 	onReal := func() table.Record { return g.settledOne(other, from.actual, until) }
-	if lost := g.loss(st, from, to, onReal, cause); lost != nil {
+	if turns != nil {
+		g.traceTurns(st, turns, until, cause)
+	} else if lost := g.loss(st, from, to, onReal, cause); lost != nil {
 		st.lose(lost, cause())
 	}
 	if g.sameParts(from) && !g.sameParts(to) {
@@ -227,7 +233,7 @@ func (g *gauge) isPrice(i int, onReal table.Record) bool {
 		}
 		return table.Record{}
 	})
-	if g.err = cmp.Or(g.err, err); refusal != "" || refunded.Key == nil {
+	if g.err = cmp.Or(g.err, err); refusal != "" || refunded.Key == nil || !g.closesGap(s.settled, refunded, owed) {
 		return false
 	}
 	results, _ := g.rerun(other, func(t *slot) table.Record {
@@ -237,7 +243,19 @@ func (g *gauge) isPrice(i int, onReal table.Record) bool {
 		return t.settled.actual
 	})
 	taken := new(big.Int).Sub(owed, g.owed(pair{results[i], onReal}))
-	return taken.Sign() == 0 || g.booksShortfall(pair{refunded, s.settled.actual}, pair{results[i], onReal}, taken)
+	credited := g.owed(pair{onReal, s.settled.actual}).Sign() > 0 // as by paying a bill, which leaves nothing unpaid
+	return taken.Sign() == 0 || !credited && g.booksShortfall(pair{refunded, s.settled.actual}, pair{results[i], onReal}, taken)
+}
+
+// traceRefund looks for a refund that went to another field than the gap. The two then only cancel out, and the gap opens again if the refund is paid out.
+func (k *worker) traceRefund(s *slot, incident string) error {
+	g := gauge{worker: k}
+	if amount := g.owed(pair{s.After, s.settled.actual}); amount.Sign() > 0 && !g.closesGap(s.settled, s.After, amount) {
+		s.amend(func(h *history) {
+			h.ifOwed = "the refund " + incident + " went to another field than the one that was short, and may be all that it is owed"
+		})
+	}
+	return g.err
 }
 
 // empties reports whether an entry has been deleted, or has lost all that it had of the total.

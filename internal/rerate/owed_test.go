@@ -211,6 +211,92 @@ func TestAWrongFeeForClosingPutsTheKeyInDoubt(t *testing.T) {
 	}
 }
 
+// wantMoved checks that ada alone differs, and is in doubt for an amount.
+func wantMoved(t *testing.T, l *ledger, right rerate.Rules, amount int64) {
+	t.Helper()
+	r := must(l.replay(rerate.Options{}, map[uint32]rerate.Rules{2: right}, 0))
+	if d := r.Differences; len(d) != 1 || d[0].Key != "ada" || d[0].Doubt == "" || d[0].Totals[0].Int64()+d[0].Moved.Int64() != amount {
+		t.Errorf("ada is not in doubt for %d: %s", amount, listed(r))
+	}
+}
+
+func TestAnOverchargeThatARefillMadeUpIsInDoubt(t *testing.T) {
+	l, under := overcharged(t, func(l *ledger) { l.call("charge", order{Account: "ada", Amount: 3}) })
+	l.call("set", order{Account: "ada", Amount: 200})
+	wantMoved(t, l, under[2], 27)
+}
+
+func TestAnOverchargeThatClosingTookFromADepositIsInDoubt(t *testing.T) {
+	right := shop(t, 1, "price,1 unit_worth,2 keep_closed,1")
+	l := newLedger(t, right)
+	l.call("set", order{Account: "ada", Amount: 20})
+	l.upgrade(shop(t, 1, "price,10 unit_worth,2 keep_closed,1"), command.Activate{})
+	l.call("use", order{Account: "ada"}) // which leaves her balance below 0
+	l.rollBack()
+	l.call("bundle", order{Account: "ada", Amount: 100})
+	l.call("close", order{Account: "ada"})
+	wantMoved(t, l, right, 45)
+}
+
+func TestARefundThatWentToAnotherFieldIsNotPaidAgainOnceItIsPaidOut(t *testing.T) {
+	l, right := withheld(t)
+	under := map[uint32]rerate.Rules{2: right}
+	for _, refund := range refundsOf(must(l.replay(rerate.Options{}, under, 0))) {
+		l.call("adjust", refund)
+	}
+	wantListed(t, must(l.replay(rerate.Options{}, under, 0)), "ada 0 false")
+	l.call("transfer", order{Account: "ada", To: "bo"})
+	if r := must(l.replay(rerate.Options{}, under, 0)); len(refundsOf(r)) > 0 || !strings.Contains(listed(r), "went to another field") {
+		t.Errorf("ada has had her refund, and the replay finds %s", listed(r))
+	}
+}
+
+// withheld has version 2 give ada none of the 8 that she should have in another field than her balance.
+func withheld(t *testing.T) (*ledger, rerate.Rules) {
+	right := shop(t, 1, "price,1 unit_worth,2")
+	l := newLedger(t, right)
+	l.call("set", order{Account: "ada", Amount: 100})
+	l.upgrade(shop(t, 1, "price,10 unit_worth,2"), command.Activate{})
+	l.call("bundle", order{Account: "ada", Amount: 4})
+	l.rollBack()
+	return l, right
+}
+
+func TestAnOverchargeThatLeftFromAnotherFieldThanRefundsCreditIsInDoubt(t *testing.T) {
+	l, right := withheld(t)
+	l.call("cash_in", order{Account: "ada"})
+	wantMoved(t, l, right, 8)
+}
+
+func TestAWrongFeeIsInDoubtThoughItsTimerRanTogetherWithThePayout(t *testing.T) {
+	for _, runner := range []string{"a wake", "a call", "nothing"} {
+		t.Run(runner, func(t *testing.T) {
+			right := shop(t, 1, "price,1 fee,5 pay_out,1")
+			l := newLedger(t, right)
+			l.call("topup", order{Account: "ada", Amount: 100})
+			l.upgrade(shop(t, 1, "price,1 fee,50 pay_out,1"), command.Activate{})
+			l.now += 201e9
+			switch runner {
+			case "a wake":
+				l.order(command.Wake{Key: []byte("ada")})
+			case "a call":
+				l.call("topup", order{Account: "ada", Amount: 1})
+			}
+			l.rollBack()
+			wantMoved(t, l, right, 45)
+		})
+	}
+}
+
+func TestAnOverchargeThatACardPaidIsInDoubtThoughTheRulesCountWhatCardsPay(t *testing.T) {
+	if known.Bug(t, "ada is not in doubt for 27: ada 0 false") {
+		return
+	}
+	l, under := overcharged(t, func(l *ledger) { l.call("charge", order{Account: "ada", Amount: 3}) })
+	l.call("split", order{Account: "ada", Amount: 200})
+	wantMoved(t, l, under[2], 27)
+}
+
 func TestPricesThatAreWrongBothWaysAreNettedWithNoDoubt(t *testing.T) {
 	l, under := overcharged(t, func(l *ledger) { l.call("charge", order{Account: "ada", Amount: 3}) })
 	l.upgrade(shop(t, 1, "price,0 fee,50"), command.Activate{})

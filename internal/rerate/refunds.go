@@ -125,9 +125,9 @@ func (k *worker) refundIn(e *event) (account string, _ *payment) {
 }
 
 // notePaid records a refund. If it is taken off, any other entry that it made is how the rules remember it, and is no difference.
-func (k *worker) notePaid(account string, p *payment) {
+func (k *worker) notePaid(account string, p *payment) (err error) {
 	if !k.event.ok() {
-		return
+		return nil
 	}
 	if p.takenOff {
 		k.counts.Refunds++
@@ -135,10 +135,14 @@ func (k *worker) notePaid(account string, p *payment) {
 	for i := range k.slots {
 		if s := &k.slots[i]; string(s.Key) == account {
 			s.amend(func(h *history) { h.paid = append(slices.Clip(h.paid), p) })
+			if p.takenOff {
+				err = k.traceRefund(s, p.incident)
+			}
 		} else if p.takenOff && s.Before.Key == nil && s.would.Key == nil {
 			s.would = s.After
 		}
 	}
+	return err
 }
 
 // covered returns the versions that a key's refund would cover, in rising order.

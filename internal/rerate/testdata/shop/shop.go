@@ -114,6 +114,24 @@ func use(tx sdk.Tx[Account], o Order) (struct{}, error) {
 	return struct{}{}, nil
 }
 
+// cashIn pays out the units of the bundles.
+func cashIn(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	a, _ := tx.Get(o.Account)
+	a.Bought = 0
+	tx.Put(o.Account, a)
+	return struct{}{}, nil
+}
+
+// split takes from a card what the balance lacks, and counts that as bought.
+func split(tx sdk.Tx[Account], o Order) (struct{}, error) {
+	a, _ := tx.Get(o.Account)
+	rest := max(0, o.Amount-a.Balance)
+	tx.Put(o.Account, &Account{a.Balance + rest - o.Amount, a.Bought + rest})
+	return struct{}{}, nil
+}
+
+func money(a *Account) int64 { return a.Balance + a.Bought*term("unit_worth") }
+
 type Adjustment struct {
 	Account, Incident string
 	Amount            int64
@@ -149,7 +167,9 @@ func renew(e sdk.Entry) {
 	if flaw := term("timer_flaw"); flaw > 0 && len(e.Key())%int(flaw) == 0 {
 		panic("a flaw")
 	}
-	if fee := term("fee"); a.Balance >= fee {
+	if term("pay_out") > 0 && a.Bought > 0 {
+		accounts.Put(e, &Account{})
+	} else if fee := term("fee"); a.Balance >= fee {
 		a.Balance, a.Bought = a.Balance-fee, a.Bought+1
 		accounts.Put(e, a)
 		if term("silent") == 0 {
@@ -177,11 +197,12 @@ func Register(layout uint32) {
 			sdk.Write("topup", "", topup), sdk.Write("charge", "", charge), sdk.Write("transfer", "", transfer),
 			sdk.Write("set", "", set), sdk.Write("leave", "", leave), sdk.Read("look", "", look),
 			sdk.Write("bundle", "", bundle), sdk.Write("use", "", use), sdk.Write("adjust", "", adjust), sdk.Write("close", "", closeAccount),
+			sdk.Write("cash_in", "", cashIn), sdk.Write("split", "", split),
 		},
 		Parts: []sdk.Part{terms, renewed, renewal.Runs(renew), sdk.Job(accounts, "gift", "", func(e sdk.Entry, _ struct{}) { move(e, term("gift")) })},
 	}
 	if layout > 0 {
-		rules.Totals = []sdk.Total[Account]{sdk.Sum("money", func(a *Account) int64 { return a.Balance })}
+		rules.Totals = []sdk.Total[Account]{sdk.Sum("money", money)}
 		rules.Methods = append(rules.Methods, sdk.Write("apologize", "", topup))
 	}
 	if layout > 1 {
