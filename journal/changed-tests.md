@@ -1400,6 +1400,7 @@ Each set was checked by an independent test of its fixes (a model that wrote non
 | Level 7, archives and the mends for slow disks | `forged_test.go` had lost the only check of when signatures begin, which `TestArchivesAreSignedFromTheRaiseThatReachesTheirLevel` restores. `bearsOut` excuses one more alarm, and only while the host's own syncs are slow. The two tests of a dead voter's ceiling follow the new 30 s, on both sides. The rest are as strict |
 | The generated clients | The drivers no longer lost the answer of a write with no key. That is restored, and added for Java |
 | Lanterna | As strict or stricter. `condense_test.go` had relied on the recount that was the bug |
+| Replays and imports | As strict or stricter. Three tests had expected the silent omissions |
 | Voters and overrides | As strict. Five scripts that lose an archived command on purpose now say `--force` |
 
 Nobody has checked two later changes: `TestAKillInMidWriteLeavesNoDoubt` copies a live folder again if a file vanishes meanwhile, and `TestAReplicaThatMissedAPlanShowsTheLatest` dates its plans now, since plans expire.

@@ -564,6 +564,10 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Running an upgrade twice made its rollback return to the same rules](repeated-upgrade-defeats-rollback.md)
 - [An upgrade that was run twice passed rules that declined every call](repeated-upgrade-passes-rules-that-decline-every-call.md)
 - [An upgrade that was run again succeeded while its migration ran, or was stuck](repeated-upgrade-returns-early.md)
+- [A replay forgot a wrong fee whose timer ran with the payout](replay-forgets-a-fee-whose-timer-runs-with-the-payout.md)
+- [A replay forgot an overcharge once the bill was settled](replay-forgets-an-overcharge-once-the-bill-is-settled.md)
+- [A replay forgot an overcharged deposit, or refunded it twice](replay-mishandles-an-overcharged-deposit.md)
+- [A replay takes a payment by card for an unpaid shortfall](replay-takes-a-payment-by-card-for-a-shortfall.md)
 - [A replica or a gateway died of SIGHUP in silence, and a replica ignored SIGTERM while it waited for its port](replica-dies-of-a-hang-up.md)
 - [A report with no grant was charged in another rating group's unit](report-is-charged-in-another-groups-unit.md)
 - [A report on one service did not draw on a grant that was made to several](report-on-part-of-a-grant-is-uncovered.md)
