@@ -26,3 +26,8 @@ These ran on the code with which level 7 was opened, before the bound on admitte
 | `TestNoReplicaThatServesWaitsForTheCompiler` | 300 | All passed |
 | `TestStormsOnShortDisks` | 300 | One got stuck. All passed after [the fix](bugs/a-dead-voters-disk-refuses-records-for-minutes.md) |
 | `TestHostsThatStallAreHidden` | 100 | One had a p99 of 53 ms, against 50. It is a known issue |
+
+## The mirror
+
+An independent test (a model) ran both releases' mirrors at once, on four busy cores, with PostgreSQL's syncs off. At 20,000 calls a second the median lag went from 0.60 to 0.66 s, and the longest from 1.02 to 1.18.
+Catching up is 15 to 20% slower, and memory 10 to 13% higher. It writes 8 to 16% less of PostgreSQL's log.
