@@ -85,16 +85,24 @@ func checkDeadPool(t *testing.T, d *driver, ledger *servertest.Manual) {
 }
 
 // checkBalancer has a replica go out of service, while new connections to the same address lead to one that serves.
+// The client must close the connections that it leaves, or a long outage would pile them up.
 func checkBalancer(t *testing.T, d *driver, ledger *servertest.Manual) {
 	first, second := startScripted(t, ledger, "run"), startScripted(t, ledger, "run")
 	var chosen atomic.Pointer[scripted]
 	chosen.Store(first)
-	address := listen(t, func(caller net.Conn) { relayDuring(new(atomic.Int64), caller, chosen.Load().address, nil) })
+	open := map[*scripted]*atomic.Int64{first: {}, second: {}}
+	address := listen(t, func(caller net.Conn) {
+		to := chosen.Load()
+		open[to].Add(1)
+		defer open[to].Add(-1)
+		relayDuring(new(atomic.Int64), caller, to.address, nil)
+	})
 	d.join([]member{{"balancer", "", address}}, nil, "-")
 	d.expect("ok 0", "balance", "nobody")
 	first.follow("no_majority")
 	chosen.Store(second)
 	d.expect("ok 0", "balance", "nobody")
+	eventually(t, d.name+" closes the connections that it has left", func() bool { return open[first].Load() == 0 })
 }
 
 func listen(t *testing.T, serve func(net.Conn)) (address string) {

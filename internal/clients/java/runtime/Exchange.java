@@ -83,6 +83,7 @@ final class Exchange implements AutoCloseable {
             response.thenAccept(sending -> sending.cancel(true));
             response.cancel(true);
         }
+        route.leave();
     }
 
     private Future<?> send(URI uri, Request request) {

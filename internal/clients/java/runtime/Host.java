@@ -13,8 +13,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
@@ -26,11 +24,6 @@ final class Host {
     private static final long STAGGER_MILLIS = 100;
     /** The names that HttpClient takes. */
     private static final Pattern PLAIN = Pattern.compile("(?i)((?!-)[a-z\\d-]{1,63}(?<!-)\\.)*[a-z][a-z\\d-]{0,62}(?<!-)");
-    private static final ExecutorService THREADS = Executors.newCachedThreadPool(work -> {
-        var thread = new Thread(work, "rulebook-lookup");
-        thread.setDaemon(true);
-        return thread;
-    });
 
     private final String name;
     private final int port;
@@ -45,7 +38,7 @@ final class Host {
     /** Returns the host for a URI. That is the name if it leads to the chosen address, since a proxy may route by it. */
     synchronized CompletableFuture<String> address() {
         if (chosen == null) {
-            chosen = CompletableFuture.supplyAsync(this::choose, THREADS);
+            chosen = CompletableFuture.supplyAsync(this::choose, Pool.THREADS);
         }
         return chosen;
     }
@@ -90,7 +83,7 @@ final class Host {
             long delay = attempts.size() * STAGGER_MILLIS;
             attempts.add(() -> connect(candidate, delay));
         }
-        return THREADS.invokeAny(attempts);
+        return Pool.THREADS.invokeAny(attempts);
     }
 
     private InetAddress connect(InetAddress address, long delayMillis) throws IOException, InterruptedException {

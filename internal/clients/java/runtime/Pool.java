@@ -2,26 +2,29 @@ package rulebook;
 
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.net.http.HttpClient;
-import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 
 /** The connections to all replicas. HttpClient cannot drop its idle ones, so it is replaced when they seem to be dead. */
 final class Pool {
-    /** One HttpClient, when each replica last answered through it, and when each first said that it was out of service. */
-    record Generation(HttpClient http, Map<Replica, Long> heardAt, Map<Replica, Long> refusingSince) {}
+    static final ExecutorService THREADS = Executors.newCachedThreadPool(work -> {
+        var thread = new Thread(work, "rulebook-worker");
+        thread.setDaemon(true);
+        return thread;
+    });
 
     private final SSLContext tls; // or null
-    private volatile Generation current;
+    private Generation current;
 
     Pool(SSLContext tls) {
         this.tls = tls;
-        this.current = fresh();
+        this.current = new Generation(tls);
     }
 
-    Generation current() {
+    /** Returns the connections for a request, which must leave them when it ends. */
+    synchronized Generation enter() {
+        current.enter();
         return current;
     }
 
@@ -35,7 +38,7 @@ final class Pool {
 
     /** Starts afresh if a replica may have idle connections, and none has brought an answer since a request began. */
     void failed(Generation used, Replica replica, long began) {
-        Long heardAt = used.heardAt().get(replica);
+        Long heardAt = used.heardAt.get(replica);
         if (heardAt != null && heardAt - began < 0) {
             replace(used);
         }
@@ -43,16 +46,8 @@ final class Pool {
 
     synchronized void replace(Generation used) {
         if (used == current) {
-            current = fresh();
+            current = new Generation(tls);
+            used.leave();
         }
-    }
-
-    private Generation fresh() {
-        HttpClient.Builder builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(Duration.ofNanos(Cluster.MOST_PATIENCE));
-        HttpClient http = (tls == null ? builder : builder.sslContext(tls)).build();
-        return new Generation(http, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     }
 }

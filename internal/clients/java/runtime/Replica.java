@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -74,15 +75,16 @@ final class Replica {
     /** The way that one request takes. */
     final class Route {
         private final long began = System.nanoTime();
-        private final Pool.Generation connections = pool.current();
+        private final Generation connections = pool.enter();
         private final CompletableFuture<String> choice = host.address();
+        private final AtomicBoolean left = new AtomicBoolean();
 
         String address() {
             return address;
         }
 
         HttpClient http() {
-            return connections.http();
+            return connections.http;
         }
 
         CompletableFuture<URI> uri(String path) {
@@ -90,12 +92,12 @@ final class Replica {
         }
 
         void answered() {
-            connections.heardAt().put(Replica.this, System.nanoTime());
+            connections.heardAt.put(Replica.this, System.nanoTime());
         }
 
         void outOfService() {
             long now = System.nanoTime();
-            if (now - connections.refusingSince().computeIfAbsent(Replica.this, replica -> now) >= RECONNECT_AFTER) {
+            if (now - connections.refusingSince.computeIfAbsent(Replica.this, replica -> now) >= RECONNECT_AFTER) {
                 host.failed(choice);
                 pool.replace(connections);
             }
@@ -104,6 +106,12 @@ final class Replica {
         void failed() {
             host.failed(choice);
             pool.failed(connections, Replica.this, began);
+        }
+
+        void leave() {
+            if (!left.getAndSet(true)) {
+                connections.leave();
+            }
         }
     }
 }
