@@ -287,6 +287,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [The Java client could not use a proxy that routes by name](java-client-hides-the-name-from-a-proxy.md)
 - [The Java client invented a zero for a required argument](java-client-invents-zeros.md)
 - [The Java client opened no new connection after a balancer failed over](java-client-keeps-a-dead-pool.md)
+- [The Java client piled up connections and threads in an outage](java-client-piles-up-connections.md)
 - [After hundreds of jobs with long arguments, `rulebook job` failed for good](job-command-fails-for-good-after-hundreds-of-jobs.md)
 - [A job could not be finished for the keys where it had failed](job-never-returns-to-the-keys-that-it-failed-for.md)
 - [After a job or 100,000 writes, one caller could roll back a sound version](job-or-full-shadow-lets-one-caller-roll-back.md)
