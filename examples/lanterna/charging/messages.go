@@ -68,6 +68,8 @@ type Service struct {
 	Used Units
 	// Surplus is what a second count of the same traffic has beyond Used. It may have been in an earlier report, so it is refused.
 	Surplus Units
+	// Twin is set for an entry of an event that has nothing but a second count of another's traffic. It is served, and not charged.
+	Twin bool
 	// Asks is set if more is requested. Requested may then be empty, which leaves the amount to the gateway.
 	Asks      bool
 	Requested Units

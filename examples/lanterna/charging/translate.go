@@ -72,6 +72,10 @@ func (t *Terms) CallOf(r *Request) (_ *Call, refusal *Answer) {
 	}
 	for i := range r.Services {
 		s := &r.Services[i]
+		if s.Twin {
+			c.entries[i].place = leftOut
+			continue
+		}
 		c.entries[i] = c.add(s, rate(r.Usual, s))
 		if r.Kind == Event && s.Bare && len(r.Services) > 1 { // they may be the groups' sum, or something more
 			c.entries[i].refusal = ambiguousQuota

@@ -215,3 +215,21 @@ func TestALateCopyOfALongReportThatWasChargedSucceeds(t *testing.T) {
 		t.Errorf("%d s were charged", used)
 	}
 }
+
+func TestAnEventsOfflineTwinInAnotherEntryIsNotChargedAgain(t *testing.T) {
+	s := newSite(t, "v1", plenty)
+	message := func(method string, service int) object {
+		return reportOf(1, object{"quotaManagementIndicator": method + "_CHARGING", "serviceId": service, "serviceSpecificUnits": 1})
+	}
+	twice := s.text(object{"chargingId": 1, "multipleUnitUsage": []object{message("OFFLINE", 7), message("ONLINE", 7)}})
+	for range 2 {
+		s.post(nchf.Path, twice, "201 SUCCESS SUCCESS 1")
+	}
+	s.paid(0, 1)
+	both := s.text(object{"chargingId": 2, "multipleUnitUsage": []object{message("ONLINE", 7), message("OFFLINE", 8)}})
+	s.post(nchf.Path, both, "201 SUCCESS 1 SUCCESS 1")
+	s.paid(0, 3)
+	octets := s.request(0, reportOf(1, countedBy("ONLINE", 7, 1000)), reportOf(1, countedBy("OFFLINE", 7, 1000)))
+	s.post(nchf.Path, with(octets, object{"oneTimeEvent": true}), "201 SUCCESS 1000 SUCCESS")
+	s.paid(1, 3)
+}

@@ -19,7 +19,7 @@ func (r *Request) asIn150() *charging.Request {
 	old.Services = slices.Clone(r.Services[:len(r.entries)])
 	for i, e := range r.entries {
 		s := &old.Services[i]
-		s.Part, s.Used = e.part(), e.Used.online
+		s.Part, s.Used, s.Twin = e.part(), e.Used.online, false
 		for _, c := range e.Used.offline {
 			s.Used.AddAll(c.units)
 		}

@@ -262,9 +262,11 @@ func (r *Request) readEntries(b *body, options *Options) *Problem {
 func (r *Request) addOffline(i int, online *onlineCounts) {
 	var used charging.Units
 	s, first := &r.Services[i], r.Kind == charging.Initial || r.Kind == charging.Event
+	onlyTwins := len(r.entries[i].Used.services) == 0 && !s.Asks
 	for _, c := range r.entries[i].Used.offline {
 		switch surplus, twin := online.match(c); {
 		case !twin:
+			onlyTwins = false
 			used.AddAll(c.units)
 		case first:
 			used.AddAll(surplus)
@@ -273,6 +275,8 @@ func (r *Request) addOffline(i int, online *onlineCounts) {
 		}
 	}
 	switch {
+	case r.Kind == charging.Event && onlyTwins && used.IsZero(): // With no amount, it would mean one more message.
+		s.Twin = true
 	case online != nil || first:
 		s.Used.AddAll(used)
 	case s.Asks:
