@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/sdk/sdktest"
 )
 
@@ -50,5 +51,26 @@ func TestAnEventWithTwoDatesIsChargedOnce(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// The later dates of forgotten events cover the earlier dates of those that are still to come.
+func TestABusyAccountServesEventsWhoseTwoDatesAreAlwaysApart(t *testing.T) {
+	if known.Bug(t, "is declined too_late") {
+		return
+	}
+	book := sdktest.Start(t, "../v1")
+	book.Call("open", tariff.Lookup{Account: "1"})
+	book.Call("topup", tariff.Payment{Account: "1", Amount: 1e9})
+	for id := range uint64(400) {
+		now := book.Now().Unix()
+		ran := book.Call("credit_control", tariff.CreditRequest{
+			Account: "1", Kind: "event", Session: id, Made: uint32(now - 305), Kept: 300, Former: []uint32{1},
+			Services: []tariff.ServiceUse{{Service: "sms", Want: 1}, {Part: tariff.StampPart + uint64(now)}},
+		})
+		if ran.Outcome != "ok" {
+			t.Fatalf("event %d is %s %s", id, ran.Outcome, ran.Reason)
+		}
+		book.Advance(time.Second)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"testing"
+
+	"example.com/rulebook/internal/proof/known"
 )
 
 type visitor struct {
@@ -112,5 +114,21 @@ func TestFewHostsAreRemembered(t *testing.T) {
 	}
 	if hosts, waiting := len(l.strangers.familiar), len(l.strangers.line); hosts != mostFamiliar || waiting != 0 {
 		t.Errorf("%d hosts are remembered, and %d connections wait", hosts, waiting)
+	}
+}
+
+// Each of the ten has a prefix of another length in common with the newcomer, and so halves its room.
+func TestAFloodFromTenAddressesLeavesANewcomerAlone(t *testing.T) {
+	if known.Bug(t, "the newcomer's only connection was closed") {
+		return
+	}
+	l := NewLimit(256, 0)
+	newcomer := arrive(l, "10.0.0.1")
+	for i := range 800 {
+		distance := 2 << (i % 10)
+		arrive(l, fmt.Sprintf("10.0.%d.%d", distance/256, distance%256+1))
+	}
+	if newcomer.closed {
+		t.Error("the newcomer's only connection was closed")
 	}
 }
