@@ -233,3 +233,19 @@ func TestAnEventsOfflineTwinInAnotherEntryIsNotChargedAgain(t *testing.T) {
 	s.post(nchf.Path, with(octets, object{"oneTimeEvent": true}), "201 SUCCESS 1000 SUCCESS")
 	s.paid(1, 3)
 }
+
+// Release 1.5.0 ignores so distant a steady time. A first copy that has none stands in for one that ran there.
+func TestAMarkedCopyOfAForgottenEventFromTheLastReleaseIsNotChargedAgain(t *testing.T) {
+	if known.Bug(t, "got 201 SUCCESS 1, and not 400") {
+		return
+	}
+	s := newSite(t, "v1", plenty)
+	submitted := object{"submissionTime": s.Now().Add(-10 * time.Minute)}
+	for id := range 281 {
+		s.post(nchf.Path, s.text(object{"chargingId": 1 + id}), "201 SUCCESS 1")
+	}
+	s.advance(10 * time.Minute)
+	marked := s.text(object{"chargingId": 1, "retransmissionIndicator": true, "sMSChargingInformation": submitted})
+	s.post(nchf.Path, with(marked, object{"subscriberIdentifier": "msisdn-" + ada}), "400 CHARGING_FAILED")
+	s.paid(0, 281)
+}
