@@ -1402,6 +1402,7 @@ Each set was checked by an independent test of its fixes (a model that wrote non
 | Lanterna | As strict or stricter. `condense_test.go` had relied on the recount that was the bug |
 | Replays and imports | As strict or stricter. Three tests had expected the silent omissions |
 | The mirror | Stricter, but two restores in a row, one by release 1.4.0, now have only a unit test |
+| Overloads | `TestCommandsWaitForASnapshotThatTheyOvertakeUnlessItHangs` is as strict. `TestACallerCannotExhaustMemory` now hoards replies under a name for each connection, and one name is covered only over gRPC |
 | Voters and overrides | As strict. Five scripts that lose an archived command on purpose now say `--force` |
 
 Nobody has checked two later changes: `TestAKillInMidWriteLeavesNoDoubt` copies a live folder again if a file vanishes meanwhile, and `TestAReplicaThatMissedAPlanShowsTheLatest` dates its plans now, since plans expire.

@@ -31,6 +31,15 @@ and a standing alarm for every cluster that trusts nobody could not be ended by 
 
 An unsigned archive cannot be replayed across such a raise on its own word. Letting the archiver sign the old snapshot would bless whatever a forger had put there.
 
+## Earlier reproductions
+
+Of the 107 reproductions of bugs that earlier releases had fixed, 105 still pass as they are. The other two restore an archive with no credentials, which is now refused:
+`moved-archive-is-lost-in-a-power-cut` and `s3-error-in-a-listing-restores-an-old-state`. Both pass with `--allow-unsigned`.
+The reproduction of the mirror's lost payment needs `vouch --force` for a like reason, and passes with it.
+
+Two reproductions need a replica of 1.4.0 to serve beside this release, and so cannot set up. For the archiver that is too old, `standby-archiver.txtar` has the case.
+The other is a dated write that ran twice at a voter of 1.4.0, which ignored the time of first sending. Release 1.5.0 heeds it, and `beside-level-5.txtar` shows that this one serves beside nothing older.
+
 ## Code that went
 
 It served only level 5, or release 1.4.0: the question of whom to trust at a raise, the archiver's holding of the raise until it has signed a snapshot,

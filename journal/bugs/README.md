@@ -9,6 +9,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A deferred report of one UPF spent another's grant](5g-deferred-report-spends-another-upfs-grant.md)
 - [An unmarked copy of a 5G event, with a later time, was charged again after five minutes](5g-event-is-charged-again-after-five-minutes.md)
 - [After a rollback, a 5G event was charged once by each release's gateway](5g-event-is-charged-twice-across-releases.md)
+- [A 5G event paid again for an offline twin in another entry](5g-event-pays-for-a-twin-in-another-entry.md)
 - [Small malformed requests took the 5G gateway to gigabytes](5g-gateway-keeps-malformed-requests.md)
 - [The 5G gateway never registered again with an NRF that takes heartbeats for a forgotten profile](5g-gateway-stays-forgotten-by-its-nrf.md)
 - [An offline count far above its online twin was dropped with a success](5g-offline-surplus-is-dropped-in-silence.md)
