@@ -12,3 +12,6 @@ Counting IPv6 by /64 was rejected, since a host may have a /48. More room was re
 **Test.** `TestAFloodFromManyAddressesLeavesOtherNetworksAndFamiliarHostsAlone`, `TestAHostWithManyAddressesCannotEndAPeersHandshake`.
 
 **Cost.** Peers of one network that all connect during a flood from another share half of the room. A peer's first connection is still at risk if the stranger has addresses all around its own. Up to 4,096 admitted addresses are remembered, until a restart.
+
+**A flaw in that fix.** An independent test (a model) showed that ten addresses, each sharing a longer prefix with a newcomer, steered every closing to it. Now no address loses its only connection while another of its kind has more (`TestAFloodFromTenAddressesLeavesANewcomerAlone`).
+So beside a flood from hundreds of addresses, one that has never been admitted can count on only one handshake at a time, as it could before.

@@ -5,8 +5,6 @@ import (
 	"net"
 	"slices"
 	"testing"
-
-	"example.com/rulebook/internal/proof/known"
 )
 
 type visitor struct {
@@ -119,9 +117,6 @@ func TestFewHostsAreRemembered(t *testing.T) {
 
 // Each of the ten has a prefix of another length in common with the newcomer, and so halves its room.
 func TestAFloodFromTenAddressesLeavesANewcomerAlone(t *testing.T) {
-	if known.Bug(t, "the newcomer's only connection was closed") {
-		return
-	}
 	l := NewLimit(256, 0)
 	newcomer := arrive(l, "10.0.0.1")
 	for i := range 800 {

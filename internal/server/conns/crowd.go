@@ -18,6 +18,7 @@ const mostFamiliar = 4096
 //
 // One host may have any number of addresses, but they lie in few networks. So the crowd is split in two, first by whether an address
 // has had a member, and then by each bit of the address. The larger half is split again, until one address is left to lose its oldest.
+// A few addresses, each nearer than the last, can steer that towards a victim. So none loses its only connection while another of its kind has more.
 type crowd struct {
 	line     []stranger // in order
 	all      map[net.Conn]stranger
@@ -76,8 +77,11 @@ func (c *crowd) recognize(conn net.Conn) (found bool) {
 }
 
 func (c *crowd) expel() {
-	part := c.line
+	part, kind := c.line, c.line
 	for i := range len(stranger{}.origin) {
+		if i == 1 {
+			kind = part
+		}
 		for {
 			differ := part[0].origin[i] ^ part[len(part)-1].origin[i]
 			if differ == 0 {
@@ -92,7 +96,23 @@ func (c *crowd) expel() {
 			}
 		}
 	}
+	if len(part) == 1 {
+		part = longestRun(kind, part)
+	}
 	loser := part[0].conn
 	c.remove(loser)
 	loser.Close()
+}
+
+// longestRun returns the connections of the address that has most in a line, unless none has more than those given.
+func longestRun(line, longest []stranger) []stranger {
+	for first, next := 0, 1; next <= len(line); next++ {
+		if next == len(line) || line[next].origin != line[first].origin {
+			if next-first > len(longest) {
+				longest = line[first:next]
+			}
+			first = next
+		}
+	}
+	return longest
 }
