@@ -184,6 +184,7 @@ func (r *voting) pace() order.Pace {
 	pace := order.Pace{
 		Gap: r.plan.Gap, Window: r.plan.Window, TopSpeed: r.plan.TopSpeed,
 		Settled: r.settled(), Saving: time.Duration(r.saving) * consensus.TickInterval, Width: r.width,
+		Distance: r.distance(),
 	}
 	if pace.Executed = pace.Settled; r.plan.Quorum > 0 {
 		pace.Executed = r.attestedByAtLeast(r.plan.Quorum, consensus.SetOf(r.plan.Pacers...))
@@ -192,6 +193,15 @@ func (r *voting) pace() order.Pace {
 		pace.Own = r.applier
 	}
 	return pace
+}
+
+// distance returns the round trips to the leader and to the nearest majority in reach. It leaves out queues, or a full link would be given ever more.
+func (r *voting) distance() time.Duration {
+	d := r.majorityDelay((*members.Peer).ShortestTrip)
+	if leader := r.raft.Leader(); leader != 0 && leader != r.Self {
+		d += r.roster.Peer(leader).ShortestTrip()
+	}
+	return d
 }
 
 // settled returns the last batch that a majority has saved and executed. A leader may know that before it has executed the batch itself.

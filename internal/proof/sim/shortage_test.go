@@ -32,11 +32,20 @@ type logged struct{ bytes, opens int }
 
 func inShortage(t *testing.T, seed uint64, sizes replica.Sizes, script func(s *shortage)) {
 	t.Helper()
+	newShortage(t, seed).run(t, sizes, script)
+}
+
+func newShortage(t *testing.T, seed uint64) *shortage {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	s := &shortage{world: newWorld(rules(t), rng, []int{3, 5, 7}[seed%3], tracer()), door: map[*boot]*fair.Queue{}, logged: map[uint64]logged{}}
 	s.noise = make([]byte, 4<<20)
 	rand.NewChaCha8([32]byte{}).Read(s.noise)
 	s.weather, s.arrivals = fairWeather, map[[2]int]time.Duration{}
+	return s
+}
+
+func (s *shortage) run(t *testing.T, sizes replica.Sizes, script func(s *shortage)) {
+	t.Helper()
 	if err := s.play(sizes, func() {
 		s.call("open", args{Amount: accounts}, func() {})
 		s.runFor(3 * time.Second)

@@ -110,6 +110,7 @@ type Peer struct {
 	severedFor int              // ticks
 	reportedBy uint64           // its boot
 	roundTrips [2]time.Duration // this spell's shortest, and the last one's
+	shortest   time.Duration    // of all, which no queue has lengthened
 }
 
 // Boot returns the one that made the report.
@@ -119,6 +120,9 @@ func (p *Peer) Boot() uint64 { return p.reportedBy }
 func (p *Peer) RoundTrip() time.Duration {
 	return max(loop.Sooner(p.roundTrips[0], p.roundTrips[1]), time.Microsecond)
 }
+
+// ShortestTrip returns the least that RoundTrip has been, or 0.
+func (p *Peer) ShortestTrip() time.Duration { return p.shortest }
 
 // Publish completes this voter's report with its clock and its round trips, and
 // has send take it to each of the others, in the given envelope.
@@ -169,7 +173,7 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 		p.forgetProgress()
 	}
 	if report.Echo != 0 && now > report.Echo {
-		p.roundTrips[0] = loop.Sooner(p.roundTrips[0], now-report.Echo)
+		p.roundTrips[0], p.shortest = loop.Sooner(p.roundTrips[0], now-report.Echo), loop.Sooner(p.shortest, now-report.Echo)
 	}
 }
 

@@ -17,6 +17,7 @@ type gauge struct {
 
 	passed   float64       // bytes, which fade
 	quickest time.Duration // that anything has come through, or 0
+	distance time.Duration // that it must now travel, which may be more
 }
 
 // pass notes that some bulk, which may be none, has come through in some time.
@@ -28,7 +29,7 @@ func (g *gauge) pass(bulk int, took time.Duration) {
 
 // age notes that some time has gone by. It takes how long a quorum may need to save something.
 func (g *gauge) age(by, saving time.Duration) {
-	memory := g.moment + g.quickest*3/2 + min(saving, slowestSaving)
+	memory := g.moment + max(g.quickest, min(g.distance, farthest))*3/2 + min(saving, slowestSaving)
 	if g.passed *= float64(memory) / float64(memory+by); g.passed < 1 {
 		g.passed = 0
 	}

@@ -27,6 +27,8 @@ type Pace struct {
 	// Settled is the last batch that a majority has saved and executed, which may take it as long as Saving.
 	Settled uint64
 	Saving  time.Duration
+	// Distance is the round trip to that majority, without any queue.
+	Distance time.Duration
 	// Own is what the leader has executed. It is nil if the leader has no state.
 	Own   Executed
 	Width govern.Width
