@@ -344,6 +344,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A kilobyte that was reported in pieces could go unpaid](kilobyte-in-pieces.md)
 - [A voter that lagged made `revoke` leave a change of voters unsigned](lagging-voter-costs-a-signature.md)
 - [Lanterna's modules could not replace those of release 1.1.0](lanterna-cannot-replace-its-last-release.md)
+- [Large calls were refused once the majority was far away](large-calls-are-refused-once-the-majority-is-far.md)
 - [A burst of calls with large replies stopped all answers](large-replies-stop-all-answers.md)
 - [Below format level 3, a copy that was sent just before `kept_until` could run again](last-minute-at-level-2.md)
 - [A learner's key could still crash every voter, through one on an empty disk](last-term-through-an-empty-disk.md)
